@@ -23,7 +23,9 @@ constexpr std::size_t kMaxRetriesPerRound = 512;
 void Controller::handle_request(RequestId id, Request request, TimePoint now) {
   const std::size_t pending_count =
       waiting_requests_.size() + uncommitted_response_count_ + responses_.get_held_count() +
-      (active_ ? active_->acceptances.get_response_count() + active_->tentative_changes.get_request_count() : 0);
+      (active_ ? active_->acceptances.get_response_count() + active_->tentative_changes.get_request_count() +
+                     active_->claims.get_waiting_requests().size()
+               : 0);
   const std::size_t max_count = is_ordinary_setup(request) ? kMaxPendingRequestCountForSetup : kMaxPendingRequestCount;
   if (pending_count >= max_count || (executor_ && replica_.is_backlogged())) {
     counters_.refused_call_count += std::holds_alternative<CreateCall>(request) ? 1 : 0;
@@ -59,9 +61,13 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
 
   if (active_->tentative_changes.defer_request(request)) return true;
   executor_->calls.set_feature_level(assignment_.feature_level);
-  executor_->calls.set_has_standby(replica_.is_durable());
+  executor_->calls.set_durability_refusal(find_durability_refusal());
   executor_->calls.set_has_media_outage(executor_->engines.has_media_outage());
   PendingResponse pending = executor_->calls.execute_request(request.request);
+  if (active_->claims.is_waiting()) {
+    suspend_request(request);
+    return true;
+  }
   const Outcome outcome = pending.response.outcome;
   if (may_wait && is_refusal_transient(outcome, now)) return false;
   if (outcome == Outcome::no_capacity) executor_->capacity_refusal_time = now;
@@ -85,6 +91,14 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
   }
   if (++entry_request_count_ >= kMaxRequestsPerEntry) append_transaction(now);
   return true;
+}
+
+std::optional<Response> Controller::find_durability_refusal() const {
+  if (!replica_.is_durable()) return Response{Outcome::no_standby, "the group has no confirmed standby"};
+  const replication::Journal* journal = replica_.get_journal();
+  const std::string error = journal != nullptr ? journal->get_save_error(assignment_.needs_sync) : "";
+  if (error.empty()) return std::nullopt;
+  return Response{Outcome::overloaded, "the journal cannot be saved: " + error};
 }
 
 void Controller::submit_response(PendingResponse pending) {
@@ -119,7 +133,7 @@ void Controller::release_responses(TimePoint now) {
 // A wait is timed from the start of the state that causes it. If each setup waited anew, a lasting shortage would block
 // all of a proxy's workers, and with them its teardowns.
 bool Controller::is_refusal_transient(Outcome outcome, TimePoint now) {
-  if (outcome == Outcome::no_standby) return now < standby_loss_time_ + config_.admission_timeout;
+  if (is_refusal(outcome) && find_durability_refusal()) return now < standby_loss_time_ + config_.admission_timeout;
   if (outcome != Outcome::no_capacity) return false;
   return executor_->engines.request_capacity(now) ||
          (may_gain_quota() && now >= executor_->capacity_refusal_time + config_.admission_timeout);

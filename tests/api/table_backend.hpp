@@ -24,7 +24,6 @@ class TableBackend : public api::Backend, private control::Effects {
 
   explicit TableBackend(std::uint32_t address_count = 1, std::uint32_t port_count = 8192)
       : config_(make_config(address_count, port_count)) {
-    calls_.set_has_standby(true);
     calls_.set_feature_level(kFeatureLevel);
     state_.execute_command([](proto::Command& command) {
       proto::EngineRecord& engine = *command.mutable_put_engine();
@@ -60,9 +59,9 @@ class TableBackend : public api::Backend, private control::Effects {
     const rules::Leg leg = get_rule_legs(id).at(leg_index);
     const std::lock_guard lock(mutex_);
     dataplane::CandidateHeard report{leg.slot, leg.ssrc, {*parse_ipv4_address("198.18.0.10"), port}};
-    if (const auto check = select_candidate(report, config_, state_); check && !is_holder_heard) {
+    if (const auto check = select_candidate(report, config_, state_, claims_); check && !is_holder_heard) {
       report.silent_holder = check->slot;
-      select_candidate(report, config_, state_);
+      select_candidate(report, config_, state_, claims_);
     }
   }
 
@@ -150,7 +149,8 @@ class TableBackend : public api::Backend, private control::Effects {
 
   void remove_standby() {
     const std::lock_guard lock(mutex_);
-    calls_.set_has_standby(false);
+    calls_.set_durability_refusal(
+        control::Response{control::Outcome::no_standby, "the group has no confirmed standby"});
   }
 
   void mark_engine_down() {
@@ -273,7 +273,8 @@ class TableBackend : public api::Backend, private control::Effects {
   control::Counters counters_;
   control::EngineOutbox outbox_{*this};
   control::EngineLinks links_{config_, state_, outbox_, *this};
-  control::CallService calls_{config_, state_, responses_, links_, tokens_, counters_};
+  control::ClaimService claims_{config_, state_, responses_, *this, Epoch{1}};
+  control::CallService calls_{config_, state_, responses_, links_, tokens_, claims_, counters_};
   api::RelayStatus status_{"relay-0",     GroupId{0}, api::Role::active,      Epoch{3},
                            kFeatureLevel, "relay-0",  {"relay-2", "relay-1"}, {}};
   std::map<std::string, std::vector<std::string>> records_;
