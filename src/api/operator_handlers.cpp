@@ -1,9 +1,11 @@
 // The operations that monitor and administer a group.
+#include <absl/strings/numbers.h>
+
 #include "api/pending_response.hpp"
 #include "api/status_json.hpp"
 #include "api/status_page.hpp"
 
-#include "control/group_prefix.hpp"
+#include "common/group_prefix.hpp"
 
 namespace pomona::api {
 namespace {
@@ -18,11 +20,11 @@ std::optional<std::string> find_query_parameter(const Exchange& exchange, std::s
 
 // Returns the group with the longest prefix that contains `address`, or no group.
 std::vector<GroupDescription> select_owner(const std::vector<GroupDescription>& groups, Ipv4Address address) {
-  std::vector<control::GroupPrefix> prefixes;
+  std::vector<GroupPrefix> prefixes;
   for (const GroupDescription& group : groups) {
     for (const Ipv4Prefix& prefix : group.prefixes) prefixes.push_back({prefix, group.id});
   }
-  const std::optional<GroupId> owner = control::find_owner_group(prefixes, address);
+  const std::optional<GroupId> owner = find_owner_group(prefixes, address);
   if (!owner) return {};
   return {*std::ranges::find(groups, *owner, &GroupDescription::id)};
 }
@@ -74,6 +76,15 @@ void list_groups(Exchange& exchange) {
     groups = select_owner(groups, *address);
   }
   exchange.send_response(make_json_response({{"groups", format_array(groups, format_group)}}));
+}
+
+void declare_group_gone(Exchange& exchange) {
+  std::uint32_t group = 0;
+  if (!absl::SimpleAtoi(exchange.path_parameter, &group) || group > UINT16_MAX) {
+    return exchange.send_response(make_invalid_response(
+        fmt::format("group: expected an integer from 0 to {}, got {:?}", UINT16_MAX, exchange.path_parameter)));
+  }
+  forward_request(exchange, control::DeclareGroupGone{static_cast<GroupId>(group)}, format_completion);
 }
 
 void get_status(Exchange& exchange) {
