@@ -72,6 +72,11 @@ void Coordinator::handle_reply(VoterLink& link, const Heartbeat& reply, Network 
   proposer_.handle_reply(link);
   handle_relay_state(link, reply);
   handle_epoch_hint(link.get_journal().epoch, state_.now);
+  // Voters that had lost their votes have chosen this epoch a second time.
+  if (active_role_ && !active_role_->get_log_recovery().is_complete() &&
+      link.get_journal().last_epoch == state_.view->epoch) {
+    handle_epoch_hint(Epoch{to_underlying(state_.view->epoch) + 1}, state_.now);
+  }
 }
 
 void Coordinator::handle_relay_state(VoterLink& link, const Heartbeat& heartbeat) {

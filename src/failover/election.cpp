@@ -184,14 +184,17 @@ View Election::make_takeover_view(const RegisterValue& value) const {
     }
     if (previous.has_standby(self)) return state_.make_successor_view(previous, self, EpochCause::active_silent);
   }
+  // A founding may learn only afterwards, from the journals, that the group had used its epoch.
+  const bool is_founding = !value.is_certain() || (previous.journals.empty() && known_epoch > previous.epoch);
   previous.epoch = std::max(previous.epoch, known_epoch);
+  if (is_founding && previous.epoch != Epoch{})
+    previous.epoch = Epoch{to_underlying(previous.epoch) + kSkippedEpochCount};
   EpochCause cause = previous.epoch == Epoch{} ? EpochCause::bootstrap : EpochCause::recovery;
   if (is_rolled_back) previous.journals = chosen.journals;
   // A view that was lost may have evicted any of them.
   if (!value.is_certain() || !previous.has_journal_quorum()) previous.journals.clear();
   if (!value.is_certain()) {
     previous.voters = {value.founders};
-    if (cause != EpochCause::bootstrap) previous.epoch = Epoch{to_underlying(previous.epoch) + kSkippedEpochCount};
     if (recovery_deadline_) cause = EpochCause::operator_recovery;
   }
   return state_.make_successor_view(previous, self, cause);

@@ -155,17 +155,21 @@ TEST_F(JournalTest, LostVotesOfAMajorityLoseNoEntryWhileOneJournalRemains) {
   EXPECT_EQ(lost_value_count, 0U);
 }
 
-TEST_F(JournalTest, EpochRisesAboveThatOfTheJournalsIfEveryVoteIsLost) {
-  ASSERT_TRUE(get_coordinator(0).start_switchover(RelayId{1}, get_local_time(0)));
-  advance_time(100ms);
-  for (int index = 0; index < get_node_count(); ++index) {
-    disks.at(index).replace_vote({});
-    start_node(index);
+// The witnesses load their journals only after the founding has begun, and the relays have none.
+TEST_F(JournalTest, GroupThatHasLostEveryVoteServesOnlyAboveTheEpochOfItsJournals) {
+  for (int round = 0; round < 2; ++round) {
+    const Epoch previous_epoch = chosen_view.epoch;
+    for (const int index : {3, 4}) {
+      disks.at(index).replace_vote({});
+      start_node(index);
+    }
+    witness_load_delay = 50ms;
+    for (const int index : {0, 1, 2}) replace_disk(index);
+    ASSERT_LT(wait_until_settled(), 200ms);
+    EXPECT_GT(to_underlying(chosen_view.epoch), to_underlying(previous_epoch) + 256);
+    EXPECT_EQ(lost_value_count, 0U);
+    advance_time(20ms);
   }
-  advance_time(100ms);
-  EXPECT_TRUE(is_settled());
-  EXPECT_GT(chosen_view.epoch, Epoch{2});
-  EXPECT_EQ(lost_value_count, 0U);
 }
 
 TEST_F(JournalTest, DeadWitnessDelaysCommitsNoLongerThanADeadStandby) {

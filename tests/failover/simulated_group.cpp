@@ -71,9 +71,12 @@ replication::Config SimulatedGroup::make_replication_config(int index, Member se
 void SimulatedGroup::follow_log(const FollowOrder& order) {
   const int index = receiver_index_;
   if (order.group != GroupId{} || order.voter != get_voter_id(index)) return;
-  witness_logs_.at(index) =
-      std::make_unique<WitnessLog>(make_replication_config(index, {.incarnation = Incarnation{random_() | 1}}));
-  schedule_task({}, [this, index] { poll_witness_log(index); });
+  schedule_task(witness_load_delay, [this, index, process_number = process_numbers_.at(index)] {
+    if (process_number != process_numbers_.at(index)) return;
+    witness_logs_.at(index) =
+        std::make_unique<WitnessLog>(make_replication_config(index, {.incarnation = Incarnation{random_() | 1}}));
+    poll_witness_log(index);
+  });
 }
 
 void SimulatedGroup::poll_witness_log(int index) {

@@ -153,6 +153,7 @@ class SimulatedGroup : private Witness::Storage {
   // While true, a relay may refuse the heartbeats of a voter that its configuration omits.
   bool allows_unknown_senders = false;
   Duration max_thread_delay = 50us;
+  Duration witness_load_delay{};
   bool is_appending = true;
   // The newest that any relay has learned.
   View chosen_view;
