@@ -135,7 +135,8 @@ std::string format_engine_config(const ClusterPlan& plan, const EnginePlan& engi
     std::vector<std::string> relays;
     for (const RelayPlan& relay : plan.groups[group].relays)
       relays.push_back(to_string(plan.get_route(engine, relay.engine_endpoint)));
-    text += fmt::format("\n[[groups]]\nid = {}\nrelays = {}\n", group, relays);
+    text += fmt::format("\n[[groups]]\nid = {}\nrelays = {}\nweight = {}\n", group, relays,
+                        plan.groups[group].get_engine_weight());
   }
   return text;
 }

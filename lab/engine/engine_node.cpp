@@ -16,8 +16,10 @@ engine::Config make_config(const ClusterPlan& plan, const EnginePlan& node) {
     config.failure_domain = fmt::format("domain-{}", node.index / size);
   }
   for (const std::uint32_t group : node.groups) {
+    engine::GroupConfig& group_config = config.groups[plan.groups[group].id];
+    group_config.weight = plan.groups[group].get_engine_weight();
     for (const RelayPlan& relay : plan.groups[group].relays) {
-      config.groups[plan.groups[group].id].push_back(plan.get_route(node, relay.engine_endpoint));
+      group_config.relays.push_back(plan.get_route(node, relay.engine_endpoint));
     }
   }
   return config;

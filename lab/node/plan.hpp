@@ -131,6 +131,9 @@ struct GroupPlan {
   std::vector<WitnessPlan> witnesses;
   // The group's share of the calls. The shares sum to 1.
   double traffic_share = 0;
+
+  // Returns the weight that every engine gives the group.
+  std::uint32_t get_engine_weight() const { return 1 + static_cast<std::uint32_t>(traffic_share * 1e6); }
 };
 
 struct ClusterPlan {

@@ -176,7 +176,7 @@ void FaultInjector::send_operator_command(std::uint32_t group, const std::string
         }
         --pending_command_count_;
         if (response && response->status < 300) return;
-        // An engine serves only some of a large pool's groups.
+        // An engine whose share for the group is 0 is not in its table.
         if (response && response->status == 404 && path.ends_with("/drain") && plan_.groups.size() > 1) return;
         const std::string message =
             fmt::format("POST {} failed: {}", path, response ? response->body : response.error());

@@ -31,7 +31,7 @@ struct Config {
   std::chrono::seconds port_quarantine = 4s;
   // The longest time that a request may be delayed or retried. 32 s is SIP's transaction timeout.
   std::chrono::seconds tombstone_lifetime = 32s;
-  // How long a new call waits for a standby, or for quota from a shared pool, before it is refused.
+  // How long a new call waits for a standby, or for an engine that may return, before it is refused.
   Duration admission_timeout = 500ms;
 
   // The packets per second that a relay can forward, as RuleTable::get_packet_rate counts them. 0: no limit.

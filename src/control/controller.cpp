@@ -321,23 +321,14 @@ void Controller::supervise_engines(TimePoint now) {
   active_->sessions.encode_changes();
 
   const rules::RuleTable& table = state_.get_table();
-  const placement::CapacityPlan plan(table.get_engines());
   // Without an engine nothing can confirm the fence, and the previous active has nothing to forward.
   if (!table.has_live_engine()) responses_.resume_responses(now);
   if (responses_.is_holding() && executor_->engines.has_media_outage()) {
     responses_.refuse_held_responses({.outcome = Outcome::overloaded,
                                       .message = "the outcome is unknown, because no engine answers the new active"});
   }
-  std::uint64_t load = table.get_unpinned_calls().load + waiting_requests_.size();
-  for (const rules::Engine& engine : table.get_engines()) load += engine.calls.load;
-  proto::Demand demand;
-  demand.set_load(load);
-  demand.set_waiting_load(waiting_requests_.size());
-  demand.set_reserve(placement::compute_reserve(table.get_engines(), config_.reserve_policy));
-  demand.set_quota(plan.get_total_quota());
-  demand.set_engine_count(plan.get_engine_count());
   if (get_repin_batch_time() != TimePoint::max()) engine_links_.defer_activation();
-  engine_links_.finish_round(demand, probe_interval, !waiting_requests_.empty());
+  engine_links_.finish_round(probe_interval, !waiting_requests_.empty());
 }
 
 TimePoint Controller::get_repin_batch_time() const {

@@ -106,7 +106,6 @@ class Controller {
   void release_responses(TimePoint now);
   bool is_refusal_transient(Outcome outcome, TimePoint now);
   void retry_waiting_requests(TimePoint now);
-  bool may_gain_quota() const;
   Response make_redirect() const;
 
   bool has_committed_transaction() const;

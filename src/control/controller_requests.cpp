@@ -119,9 +119,7 @@ void Controller::release_responses(TimePoint now) {
 // all of a proxy's workers, and with them its teardowns.
 bool Controller::is_refusal_transient(Outcome outcome, TimePoint now) {
   if (outcome == Outcome::no_standby) return now < standby_loss_time_ + config_.admission_timeout;
-  if (outcome != Outcome::no_capacity) return false;
-  return executor_->engines.request_capacity(now) ||
-         (may_gain_quota() && now >= executor_->capacity_refusal_time + config_.admission_timeout);
+  return outcome == Outcome::no_capacity && executor_->engines.request_capacity(now);
 }
 
 void Controller::retry_waiting_requests(TimePoint now) {
@@ -130,15 +128,6 @@ void Controller::retry_waiting_requests(TimePoint now) {
     if (!try_request(waiting_requests_.front(), now)) return;
     waiting_requests_.pop_front();
   }
-}
-
-bool Controller::may_gain_quota() const {
-  const auto is_other_group = [&](const GroupPrefix& entry) { return entry.group != config_.replication.group; };
-  const auto is_shared = [](const rules::Engine& engine) {
-    return engine.accepts_calls() && engine.record.quota() < engine.record.capacity();
-  };
-  return std::ranges::any_of(config_.group_prefixes, is_other_group) ||
-         std::ranges::any_of(state_.get_table().get_engines(), is_shared);
 }
 
 Response Controller::make_redirect() const {

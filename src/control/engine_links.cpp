@@ -12,10 +12,10 @@ namespace pomona::control {
 namespace {
 
 constexpr std::size_t kMaxFailureReasonSize = 200;
-constexpr Duration kDemandInterval = 50ms;
-// TCP retransmits a lost segment when a later one arrives, or else only after 200 ms. So an unanswered Demand is
+constexpr Duration kKeepaliveInterval = 50ms;
+// TCP retransmits a lost segment when a later one arrives, or else only after 200 ms. So an unanswered Keepalive is
 // repeated at this interval, which also makes the engine repeat a lost receipt.
-constexpr Duration kDemandRepeatInterval = 12ms;
+constexpr Duration kKeepaliveRepeatInterval = 12ms;
 // Covers each stream's first packet after a takeover. One that needs an anchor would otherwise wait behind the
 // inventories, and lengthen the gap. See journal/takeover-gap.md.
 constexpr Duration kActivationDelay = 26ms;
@@ -45,6 +45,18 @@ Result<> validate_registration(const proto::Register& registration, GroupId grou
   return {};
 }
 
+proto::Keepalive create_keepalive(const rules::RuleTable& table, placement::ReservePolicy policy) {
+  const placement::CapacityPlan plan(table.get_engines());
+  std::uint64_t load = table.get_unpinned_calls().load;
+  for (const rules::Engine& engine : table.get_engines()) load += engine.calls.load;
+  proto::Keepalive keepalive;
+  keepalive.set_load(load);
+  keepalive.set_reserve(placement::compute_reserve(table.get_engines(), policy));
+  keepalive.set_quota(plan.get_total_quota());
+  keepalive.set_engine_count(plan.get_engine_count());
+  return keepalive;
+}
+
 }  // namespace
 
 Result<> EngineLinks::handle_message(ConnectionId connection, const proto::EngineMessage& message) {
@@ -61,10 +73,10 @@ Result<> EngineLinks::handle_message(ConnectionId connection, const proto::Engin
   if (message.has_recording_report()) store_recording_parts(message.recording_report(), config_, state_);
   if (message.has_prompt_start()) store_prompt_start(message.prompt_start(), config_, state_);
   if (message.has_receipt()) link.receipt_delay.reset();
-  if (message.has_demand_receipt() && std::exchange(link.silence, std::nullopt)) {
-    link.demand_delay = link.is_suspect ? kDemandRepeatInterval : kDemandInterval - link.demand_lead_time;
+  if (message.has_keepalive_reply() && std::exchange(link.silence, std::nullopt)) {
+    link.keepalive_delay = link.is_suspect ? kKeepaliveRepeatInterval : kKeepaliveInterval - link.keepalive_lead_time;
   }
-  if (message.has_demand_receipt() || message.has_inventory()) {
+  if (message.has_keepalive_reply() || message.has_inventory()) {
     link.has_answered = true;
     link.confirmed_time = link.request_time;
   }
@@ -124,23 +136,22 @@ void EngineLinks::expect_receipt(ConnectionId connection) {
   delay = delay.value_or(0s);
 }
 
-void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests) {
+void EngineLinks::finish_round(Duration probe_interval, bool has_waiting_requests) {
   activation_delay_ -= std::min(activation_delay_, probe_interval);
   remaining_deferral_ -= std::min(remaining_deferral_, probe_interval);
   // Staggers the engines' messages after a takeover or a stall.
   std::size_t confirmation_count = 0;
   const auto may_confirm = [&] { return confirmation_count++ <= links_.size() / kActivationRoundCount; };
-  std::size_t demand_count = 0;
+  std::size_t keepalive_count = 0;
   // Without the lease this relay may be the one that is cut off, so a missing answer says nothing about an engine.
   const bool has_lease = active_epoch_ && effects_.has_lease(*active_epoch_);
-  const std::uint32_t max_useful_quota =
-      placement::compute_max_useful_quota(state_.get_table().get_engines(), config_.reserve_policy);
+  std::optional<proto::Keepalive> keepalive;
   for (auto& [connection, link] : links_) {
     if (has_interrupted_repin_) request_inventory(link.registration.incarnation());
     if (activation_delay_ > 0s && !link.is_inventory_requested && !link.is_suspect && !has_waiting_requests) continue;
     if (!link.is_suspect && !link.silence && !is_confirmed(link)) {
       if (may_confirm()) {
-        link.demand_delay = {};
+        link.keepalive_delay = {};
       } else if (!link.is_inventory_requested) {
         continue;
       }
@@ -148,22 +159,21 @@ void EngineLinks::finish_round(const proto::Demand& demand, Duration probe_inter
     request_inventory(link.registration.incarnation());
     if (link.silence && has_lease) *link.silence += probe_interval;
     if (link.receipt_delay) *link.receipt_delay += probe_interval;
-    if (link.receipt_delay >= kDemandRepeatInterval) {
+    if (link.receipt_delay >= kKeepaliveRepeatInterval) {
       link.receipt_delay.reset();
-      link.demand_delay = {};
+      link.keepalive_delay = {};
     }
-    link.demand_delay -= probe_interval;
-    if (link.demand_delay > 0s) continue;
+    link.keepalive_delay -= probe_interval;
+    if (link.keepalive_delay > 0s) continue;
     proto::RelayMessage message = create_message();
-    *message.mutable_demand() = demand;
-    message.mutable_demand()->set_is_draining(is_run_drained(link.registration.run_id()));
-    message.mutable_demand()->set_max_useful_quota(max_useful_quota);
+    if (!keepalive) keepalive = create_keepalive(state_.get_table(), config_.reserve_policy);
+    *message.mutable_keepalive() = *keepalive;
     outbox_.send_waiting_batch(connection);
     effects_.send_to_engine(connection, message.SerializeAsString());
     if (!link.silence) link.request_time = state_.get_time();
     link.silence = link.silence.value_or(0s);
-    link.demand_delay = kDemandRepeatInterval;
-    link.demand_lead_time = (kDemandInterval - kDemandRepeatInterval) * demand_count++ / links_.size();
+    link.keepalive_delay = kKeepaliveRepeatInterval;
+    link.keepalive_lead_time = (kKeepaliveInterval - kKeepaliveRepeatInterval) * keepalive_count++ / links_.size();
     if (link.reported_quota > link.offer.quota() && get_quota_in_use(link) < link.reported_quota) {
       report_quota(connection, link);
     }
@@ -179,7 +189,7 @@ std::optional<placement::ControlState> EngineLinks::take_control_state(const rul
 void EngineLinks::set_health(const rules::Engine& engine, bool is_suspect, bool is_unstable) {
   Link* link = find_link(engine);
   if (link == nullptr) return;
-  if (is_suspect && !link->is_suspect) link->demand_delay = {};
+  if (is_suspect && !link->is_suspect) link->keepalive_delay = {};
   link->is_suspect = is_suspect;
   link->is_unstable = is_unstable;
 }
@@ -194,7 +204,7 @@ Responsiveness EngineLinks::get_responsiveness(const rules::Engine& engine) cons
 
 // The health monitor counts rounds, so on an overloaded relay a dead engine can stay up long after this is false.
 bool EngineLinks::is_confirmed(const Link& link) const {
-  const auto max_age = std::chrono::ceil<GroupTime>(kDemandInterval + config_.engine_health.max_timeout);
+  const auto max_age = std::chrono::ceil<GroupTime>(kKeepaliveInterval + config_.engine_health.max_timeout);
   return link.confirmed_time >= state_.get_time() - max_age;
 }
 
@@ -249,7 +259,6 @@ Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const pr
   }
   const rules::Engine* engine = state_.get_table().find_engine(registration.incarnation());
   proto::EngineRecord record = engine != nullptr ? engine->record : proto::EngineRecord{};
-  if (engine == nullptr && offer.quota() == 0) withdraw_previous_quota(registration.name());
   if (engine == nullptr && offer.quota() > 0) {
     record.set_index(state_.get_table().find_free_engine_index());
     if (record.index() >= kMaxEngineCount) return make_error("the group already has {} engines", kMaxEngineCount);
@@ -270,18 +279,6 @@ Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const pr
   link.offer = offer;
   report_quota(connection, link);
   return {};
-}
-
-void EngineLinks::withdraw_previous_quota(std::string_view name) {
-  for (const rules::Engine& engine : state_.get_table().get_engines()) {
-    if (engine.record.name() != name || engine.record.is_up() || engine.record.quota() == 0 || is_connected(engine)) {
-      continue;
-    }
-    state_.execute_command([&](proto::Command& command) {
-      *command.mutable_put_engine() = engine.record;
-      command.mutable_put_engine()->set_quota(0);
-    });
-  }
 }
 
 std::uint64_t EngineLinks::get_quota_in_use(const Link& link) const {

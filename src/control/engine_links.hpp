@@ -51,8 +51,8 @@ class EngineLinks {
   void expect_receipt(ConnectionId connection);
   proto::RelayMessage create_message() const;
 
-  // Called once per probe round. Sends `demand` where it is due, and reports loads that fell toward a lowered quota.
-  void finish_round(const proto::Demand& demand, Duration probe_interval, bool has_waiting_requests);
+  // Called once per probe round. Sends the keepalives that are due, and reports loads that fell toward a lowered quota.
+  void finish_round(Duration probe_interval, bool has_waiting_requests);
 
   bool is_connected(const rules::Engine& engine) const { return find_link(engine) != nullptr; }
   bool is_reconciled(const rules::Engine& engine) const {
@@ -61,7 +61,7 @@ class EngineLinks {
   }
   // Returns what has happened since the previous call, or nothing if the engine has no connection.
   std::optional<placement::ControlState> take_control_state(const rules::Engine& engine);
-  // A suspect engine gets a Demand at once and then frequently, because an answer shows that it has not crashed.
+  // A suspect engine gets a Keepalive at once and then frequently, because an answer shows that it has not crashed.
   void set_health(const rules::Engine& engine, bool is_suspect, bool is_unstable);
   Responsiveness get_responsiveness(const rules::Engine& engine) const;
   // Returns whether the disconnected engine of `record` has registered again, and `record` holds no drain that the new
@@ -76,18 +76,19 @@ class EngineLinks {
     bool is_inventory_requested = false;
     // Its sessions equal the table's once the messages of all transactions have arrived.
     bool is_reconciled = false;
-    // Set while a Demand is unanswered, and counted in rounds.
+    // Set while a Keepalive is unanswered, and counted in rounds.
     std::optional<Duration> silence;
     // Likewise for a batch.
     std::optional<Duration> receipt_delay;
     bool has_answered = false;
     bool is_suspect = false;
     bool is_unstable = false;
-    // Until the next Demand, counted in rounds.
-    Duration demand_delay{};
-    // How much earlier the next routine Demand is due. It spreads those of one round, whose writes would delay a setup.
-    Duration demand_lead_time{};
-    // When the oldest unanswered Activate or Demand was sent, and the latest one that has been answered.
+    // Until the next Keepalive, counted in rounds.
+    Duration keepalive_delay{};
+    // How much earlier the next routine Keepalive is due. It spreads those of one round, whose writes would delay a
+    // setup.
+    Duration keepalive_lead_time{};
+    // When the oldest unanswered Activate or Keepalive was sent, and the latest one that has been answered.
     GroupTime request_time = GroupTime::min();
     GroupTime confirmed_time = GroupTime::min();
     proto::QuotaOffer offer;
@@ -97,9 +98,6 @@ class EngineLinks {
   Result<> register_engine(ConnectionId connection, const proto::Register& registration);
   void store_session_failure(const proto::SessionFailure& failure);
   Result<> accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer);
-  // A restarted engine may serve other groups, and queries this one too briefly for is_replaced. Without quota, its
-  // previous record is erased instead of staying down.
-  void withdraw_previous_quota(std::string_view name);
   // Returns the bound on the group's load that the table implies for the link's last offer.
   std::uint64_t get_quota_in_use(const Link& link) const;
   void report_quota(ConnectionId connection, Link& link);

@@ -1,11 +1,15 @@
 #include "engine/config_reader.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
 
 #include "common/engine_protocol.hpp"
 
 namespace pomona::engine {
 namespace {
+
+constexpr std::uint32_t kMaxWeight = 10'000'000;
 
 Result<std::string> parse_name(std::string_view text) {
   if (text.empty() || text.size() > kMaxEngineNameSize)
@@ -21,7 +25,8 @@ GroupTable read_groups(const config::Table& root) {
     if (relays.empty() || std::set(relays.begin(), relays.end()).size() != relays.size()) {
       table.report_error("relays", "expected the engine endpoint of each relay of the group, once");
     }
-    if (!groups.emplace(GroupId{id}, relays).second)
+    const auto weight = table.get_integer<std::uint32_t>("weight", 1, {1, kMaxWeight});
+    if (!groups.emplace(GroupId{id}, GroupConfig{relays, weight}).second)
       table.report_error("id", fmt::format("group {} is listed twice", id));
   }
   if (groups.empty()) root.report_error("groups", "expected at least one [[groups]] table");
@@ -42,8 +47,9 @@ Config read_config(const config::Table& root, std::optional<std::uint32_t> defau
   engine.media_address = root.get_parsed("media_address", config::kRequired, parse_host_address);
   engine.capacity = root.get_integer<std::uint32_t>("capacity", default_capacity, {.minimum = 1});
   engine.failure_domain = root.get_parsed("failure_domain", engine.failure_domain, parse_name);
-  engine.max_served_group_count =
-      root.get_integer<std::uint32_t>("max_served_groups", engine.max_served_group_count, {1, 64});
+  if (root.ignore_key("max_served_groups")) {
+    spdlog::warn("event=config_warning reason=\"max_served_groups: ignored, because every listed group gets a share\"");
+  }
   engine.leave_timeout = root.get_duration("leave_timeout_s", engine.leave_timeout, {0s, 24h});
   engine.groups = read_groups(root);
   return engine;

@@ -1,5 +1,6 @@
-// The control half of the engine protocol, as a state machine without I/O: it chooses the groups to serve and divides
-// the capacity among them. The quotas that the groups hold never sum to more than the capacity.
+// The control half of the engine protocol, as a state machine without I/O. It offers each configured group a fixed
+// share of the capacity. The quotas that the groups hold never sum to more than the capacity, even while the shares
+// change.
 #pragma once
 
 #include <map>
@@ -9,6 +10,9 @@
 
 namespace pomona::engine {
 
+// Returns the shares of `groups`, which are proportional to their weights and sum to `capacity`.
+std::map<GroupId, std::uint32_t> divide_capacity(std::uint32_t capacity, const GroupTable& groups);
+
 class ControlPlane {
  public:
   // The caller calls handle_tick at once, and then at this interval.
@@ -17,6 +21,7 @@ class ControlPlane {
   // `seed` determines the incarnations, so it must differ between runs of an engine.
   ControlPlane(Config config, std::uint64_t seed);
 
+  // Ends the memberships that are finished, starts the missing ones, and updates the offers.
   void handle_tick(TimePoint now, Effects& effects);
   void handle_connected(RelayAddress relay, Effects& effects);
   void handle_disconnected(RelayAddress relay);
@@ -37,60 +42,25 @@ class ControlPlane {
   std::uint64_t get_held_quota() const;
 
  private:
-  enum class Phase : std::uint8_t {
-    // Offers nothing, and waits for the group's Demand.
-    querying,
-    serving,
-    // Offers nothing, and waits for the group's calls to end.
-    retiring,
-    // Has asked the group to move its calls.
-    leaving,
-  };
-
   struct Group {
     Membership membership;
-    Phase phase;
-    TimePoint leave_deadline = TimePoint::max();
-  };
-
-  struct ServedGroups {
-    std::vector<Group*> groups;
-    std::vector<GroupDemand> demands;
+    // Set once the group is no longer configured, and is asked to move its calls.
+    std::optional<TimePoint> leave_deadline;
   };
 
   // Never returns 0.
   std::uint64_t generate_identifier() { return random_() | 1; }
-  void add_group(GroupId id, Phase phase, TimePoint now, Effects& effects);
-  void start_serving(GroupId id, Effects& effects);
-  void add_initial_groups(TimePoint now, Effects& effects);
-  void remove_finished_groups(TimePoint now, Effects& effects);
-  bool is_finished(const Group& group, TimePoint now) const;
-
-  std::optional<GroupId> select_next_candidate();
-  void query_group_demand(TimePoint now, Effects& effects);
-  void evaluate_candidate(GroupId id, Group& candidate, Effects& effects);
-
+  bool is_finished(GroupId id, const Group& group, TimePoint now) const;
   void update_offers(Effects& effects);
-  void update_offer(Group& group, std::uint32_t target, double tolerance, Effects& effects);
-
-  std::size_t count_groups(Phase phase) const;
-  // Returns whether an operator has drained the engine in any group.
-  bool is_drained() const;
-  bool can_serve_all_groups() const { return config_.groups.size() <= config_.max_served_group_count; }
-  // Returns the groups in Phase::serving that have an active relay.
-  ServedGroups list_served_groups();
+  // It is 0 for a group that is leaving.
+  std::uint32_t get_share(GroupId id) const { return shares_.contains(id) ? shares_.at(id) : 0; }
 
   Config config_;
   std::uint32_t usable_capacity_ = config_.capacity;
+  std::map<GroupId, std::uint32_t> shares_ = divide_capacity(usable_capacity_, config_.groups);
   std::mt19937_64 random_;
   std::uint64_t run_id_ = generate_identifier();
   std::map<GroupId, Group> groups_;
-  // The rest of a random permutation of the configured groups.
-  std::vector<GroupId> candidates_;
-  // The relay that answered the last query of each group. The next query dials only this one.
-  std::map<GroupId, Endpoint> queried_relays_;
-  std::optional<TimePoint> next_query_time_;
-  Duration mean_query_interval_;
 };
 
 }  // namespace pomona::engine

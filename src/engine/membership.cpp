@@ -35,8 +35,8 @@ Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const p
 }  // namespace
 
 Membership::Membership(const Config& config, GroupId group, std::uint64_t run_id, Incarnation incarnation,
-                       TimePoint now, Effects& effects)
-    : group_(group), can_refuse_(config.can_refuse), last_contact_time_(now) {
+                       Effects& effects)
+    : group_(group), can_refuse_(config.can_refuse) {
   registration_.set_protocol_version(kEngineProtocolVersion);
   registration_.set_group_id(to_underlying(group));
   registration_.set_name(config.name);
@@ -86,25 +86,11 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
   if (message.has_activate() && epoch >= epoch_) handle_activate(relay, epoch, effects);
   if (epoch != epoch_ || relay != active_relay_) return;
 
-  last_contact_time_ = now;
   const Duration delay = measure_delay(message, now);
   if (message.has_session_batch()) handle_sessions(message.session_batch(), delay, now, effects);
   if (message.has_inventory_request()) send_inventory(effects);
   if (message.has_quota_commit()) handle_commit(message.quota_commit());
-  if (message.has_demand()) {
-    const proto::Demand& demand = message.demand();
-    is_drained_ = demand.is_draining();
-    // The total counts offers, not a load that exceeds them.
-    const std::uint32_t own_quota = offer_ ? std::min(offer_->quota(), committed_quota_) : committed_quota_;
-    demand_ = {.required_quota = static_cast<double>(demand.load() + demand.reserve()),
-               .total_quota = static_cast<double>(demand.quota()),
-               .own_quota = static_cast<double>(own_quota),
-               .engine_count = demand.engine_count(),
-               .reserve = static_cast<double>(demand.reserve()),
-               .waiting_load = static_cast<double>(demand.waiting_load()),
-               .max_useful_quota = static_cast<double>(demand.max_useful_quota())};
-    add_message(relay, effects).mutable_demand_receipt();
-  }
+  if (message.has_keepalive()) add_message(relay, effects).mutable_keepalive_reply();
 }
 
 void Membership::handle_activate(Endpoint relay, Epoch epoch, Effects& effects) {

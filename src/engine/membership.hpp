@@ -8,7 +8,6 @@
 #include "common/clock_tracker.hpp"
 #include "engine/config.hpp"
 #include "engine/effects.hpp"
-#include "engine/quota_policy.hpp"
 
 namespace pomona::engine {
 
@@ -19,8 +18,7 @@ namespace pomona::engine {
 class Membership {
  public:
   // Dials no relay until set_relays.
-  Membership(const Config& config, GroupId group, std::uint64_t run_id, Incarnation incarnation, TimePoint now,
-             Effects& effects);
+  Membership(const Config& config, GroupId group, std::uint64_t run_id, Incarnation incarnation, Effects& effects);
 
   // Dials the `relays` that are new and disconnects from those that are no longer listed.
   void set_relays(const std::vector<Endpoint>& relays, Effects& effects);
@@ -37,15 +35,11 @@ class Membership {
   void handle_session_result(const SessionResult& result, Effects& effects);
 
   bool has_active_relay() const { return active_relay_.has_value(); }
-  // Returns when the active last sent a message, or when the membership began.
-  TimePoint get_last_contact_time() const { return last_contact_time_; }
   // Returns the most that the group may place on this engine, whichever of the offers its log holds.
   std::uint32_t get_held_quota() const { return std::max({committed_quota_, unconfirmed_quota_, load_}); }
-  bool is_drained() const { return is_drained_; }
   bool has_sessions() const { return !sessions_.empty(); }
   // Returns the last offer to the present active. Without one, the active is waiting for it.
   const std::optional<proto::QuotaOffer>& get_offer() const { return offer_; }
-  const std::optional<GroupDemand>& get_demand() const { return demand_; }
 
  private:
   struct Session {
@@ -69,7 +63,6 @@ class Membership {
   std::vector<Endpoint> relays_;
   std::optional<Endpoint> active_relay_;
   Epoch epoch_{};
-  TimePoint last_contact_time_;
   ClockTracker clock_tracker_;
   std::string last_rejection_reason_;
 
@@ -85,8 +78,6 @@ class Membership {
   // The largest offer since the newest offer was last confirmed.
   std::uint32_t unconfirmed_quota_ = 0;
   std::uint32_t committed_quota_ = 0;
-  std::optional<GroupDemand> demand_;
-  bool is_drained_ = false;
 };
 
 }  // namespace pomona::engine

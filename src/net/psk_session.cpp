@@ -31,7 +31,7 @@ PskContext::PskContext(ClusterSecret secret, std::string purpose)
   check_invariant(context_ && SSL_CTX_set_min_proto_version(context_.get(), TLS1_3_VERSION) == 1 &&
                       SSL_CTX_set_ciphersuites(context_.get(), "TLS_AES_128_GCM_SHA256") == 1,
                   "OpenSSL supports TLS 1.3");
-  // Handshakes run on the control thread, and in a shared pool they never stop. A host's OpenSSL configuration may
+  // Handshakes run on the control thread, and a restart causes one per engine. A host's OpenSSL configuration may
   // prefer P-384, which takes over 10 times as long and is stronger than the cipher. See journal/fleet.md.
   check_invariant(SSL_CTX_set1_groups_list(context_.get(), "X25519:P-256:P-384") == 1, "OpenSSL supports X25519");
   SSL_CTX_set_app_data(context_.get(), this);

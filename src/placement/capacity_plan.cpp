@@ -78,21 +78,6 @@ std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePol
   return std::max(lost_quota, largest_load) + compute_fragmentation(engines, new_call_cost);
 }
 
-std::uint32_t compute_max_useful_quota(std::span<const rules::Engine> engines, ReservePolicy policy) {
-  if (policy != ReservePolicy::largest_engine &&
-      compute_reserve(engines, policy) != compute_reserve(engines, ReservePolicy::largest_engine)) {
-    return 0;
-  }
-  std::uint32_t largest_quota = 0;
-  std::uint32_t second_quota = 0;
-  for (const rules::Engine& engine : engines) {
-    if (!engine.accepts_calls()) continue;
-    second_quota = std::max(second_quota, std::min(largest_quota, engine.record.quota()));
-    largest_quota = std::max(largest_quota, engine.record.quota());
-  }
-  return second_quota;
-}
-
 CapacityPlan::CapacityPlan(std::span<const rules::Engine> engines) {
   if (have_mixed_codecs(engines)) mixed_engines_ = engines;
   for (const rules::Engine& engine : engines) {

@@ -26,10 +26,6 @@ enum class ReservePolicy : std::uint8_t {
 std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePolicy policy,
                               std::uint32_t new_call_cost = 0);
 
-// Returns the second largest quota if the reserve is for one engine, because the rest of the largest one then admits no
-// call. Otherwise returns 0.
-std::uint32_t compute_max_useful_quota(std::span<const rules::Engine> engines, ReservePolicy policy);
-
 struct Allocation {
   EngineIndex engine{};
   std::uint32_t call_count = 0;

@@ -70,7 +70,7 @@ class HealthMonitor {
     return engines_.at(engine.record.index()).last_progress_time;
   }
   bool is_suspect(const rules::Engine& engine) const { return is_suspect(engines_.at(engine.record.index())); }
-  // Returns whether it has answered a probe or a Demand since it became suspect, without making progress.
+  // Returns whether it has answered a probe or a Keepalive since it became suspect, without making progress.
   bool has_answered_while_suspect(const rules::Engine& engine) const {
     return engines_.at(engine.record.index()).has_answered_while_suspect;
   }

@@ -3,7 +3,7 @@
 namespace pomona::relay {
 namespace {
 
-// Longer than the interval between two Demands, which then carry the acknowledgments.
+// Longer than the interval between two Keepalives, which then carry the acknowledgments.
 constexpr std::chrono::milliseconds kEngineAcknowledgmentDelay = 70ms;
 
 }  // namespace

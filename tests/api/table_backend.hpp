@@ -190,7 +190,7 @@ class TableBackend : public api::Backend, private control::Effects {
     *message.mutable_registration() = make_registration(0, kEngineCapacity);
     links_.handle_disconnection({});
     get_value_or_throw(links_.handle_message({}, message));
-    message.mutable_demand_receipt();
+    message.mutable_keepalive_reply();
     get_value_or_throw(links_.handle_message({}, message));
   }
 

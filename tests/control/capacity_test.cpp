@@ -135,7 +135,7 @@ class DrainTest : public CapacityTest {
 };
 
 TEST_F(DrainTest, LastsAcrossARejoinAndATakeoverUntilItIsResumed) {
-  // After 5 s without sessions or an active relay, the engine leaves the group and registers as a new incarnation.
+  // The engine registers again, with an active that has not drained it.
   environment.drops_link_datagrams = true;
   faults.isolate_host(engine_host, Plane::control, 8s);
   faults.restart_host(cluster.get_active_host(), 200ms);
@@ -154,7 +154,7 @@ class SharedPoolTest : public CapacityTest {
   SharedPoolTest() : CapacityTest({.group_count = 2, .engine_capacities = {40, 40, 40, 40}}) {}
 };
 
-TEST_F(SharedPoolTest, QuotaMovesToTheBusyGroup) { EXPECT_GE(fill_engines(false).size(), 0.95 * (160 - 40)); }
+TEST_F(SharedPoolTest, BusyGroupGetsOnlyItsShare) { EXPECT_EQ(fill_engines(false).size(), (160 - 40) / 2); }
 
 TEST_F(SharedPoolTest, RequestToTheWrongGroupNamesTheRightOne) {
   const Response response = execute_request(control::CreateCall{cluster.get_border(1).describe_call(1)});
@@ -182,6 +182,11 @@ class ContendedPoolTest : public CapacityTest {
     return count;
   }
 
+  void set_weights(const std::vector<std::uint32_t>& weights) {
+    for (std::size_t index = 0; index < 3; ++index) cluster.get_engine(index).set_group_weights(weights);
+    scheduler.advance_time(100ms);
+  }
+
   std::uint64_t count_unpinned_calls_after_crash() {
     cluster.kill_process(environment.topology.get_engine_host(0));
     scheduler.advance_time(3s);
@@ -190,10 +195,30 @@ class ContendedPoolTest : public CapacityTest {
   }
 };
 
-TEST_F(ContendedPoolTest, NewCallsDoNotTakeAnotherGroupsReserve) {
-  ASSERT_EQ(add_calls(0, 550), 550U);
-  EXPECT_THAT(add_calls(1, 200), testing::AllOf(testing::Ge(40U), testing::Le(50U)));
+TEST_F(ContendedPoolTest, ReservesOfTheGroupsAddUpToOneEngine) {
+  set_weights({11, 1});
+  EXPECT_EQ(add_calls(0, 600), 550U);
+  EXPECT_EQ(add_calls(1, 200), 50U);
   EXPECT_EQ(count_unpinned_calls_after_crash(), 0U);
+}
+
+// The simulated engines throw if their load exceeds their capacity.
+TEST_F(ContendedPoolTest, RaisedWeightGetsOnlyWhatTheOtherGroupsCallsLeave) {
+  set_weights({11, 1});
+  ASSERT_EQ(add_calls(0, 540), 540U);
+  set_weights({1, 11});
+  EXPECT_EQ(add_calls(0, 1), 0U);
+  EXPECT_NEAR(add_calls(1, 600), 240, 3);
+  EXPECT_EQ(get_status().call_count, 540U);
+}
+
+TEST_F(ContendedPoolTest, GroupThatIsCutOffKeepsItsQuotaWhileTheWeightsChange) {
+  ASSERT_EQ(add_calls(0, 30), 30U);
+  for (std::size_t relay = 0; relay < 3; ++relay) faults.pause_host(environment.topology.get_relay_host(0, relay), 20s);
+  set_weights({1, 11});
+  EXPECT_EQ(add_calls(1, 600), 300U);
+  scheduler.advance_time(21s);
+  EXPECT_EQ(add_calls(1, 600), 250U);
 }
 
 class LargePoolTest : public CapacityTest {
@@ -213,62 +238,13 @@ class LargePoolTest : public CapacityTest {
   }
 };
 
-TEST_F(LargePoolTest, RestartedEngineServesAtMostThreeGroupsAndIsDownInNone) {
+TEST_F(LargePoolTest, RestartedEngineServesEveryGroupAndIsDownInNone) {
   scheduler.advance_time(2s);
   for (const std::size_t index : {0, 1, 2}) faults.restart_host(environment.topology.get_engine_host(index), 500ms);
   scheduler.advance_time(12s);
   const std::vector<control::EngineStatus> memberships = list_memberships();
   EXPECT_TRUE(std::ranges::all_of(memberships, &control::EngineStatus::is_up));
-  EXPECT_THAT(std::ranges::count(memberships, "engine-0", &control::EngineStatus::name), testing::AnyOf(2, 3));
-}
-
-// Up to 20 engines serve every group. Two more let some of them retire a group.
-class GrowingPoolTest : public CapacityTest {
- protected:
-  static constexpr std::size_t kSmallPoolSize = 20;
-  static constexpr std::size_t kGroupCount = 3;
-
-  GrowingPoolTest()
-      : CapacityTest({.group_count = kGroupCount,
-                      .relay_count = 2,
-                      .engine_capacities = std::vector(kSmallPoolSize + 2, 60U),
-                      .max_served_group_count = kGroupCount - 1}) {}
-
-  std::ptrdiff_t count_memberships(bool (*predicate)(const control::EngineStatus&)) {
-    std::ptrdiff_t count = 0;
-    for (std::size_t group = 0; group < kGroupCount; ++group) {
-      count += std::ranges::count_if(cluster.get_relay(cluster.get_active_host(group)).get_status().engines, predicate);
-    }
-    return count;
-  }
-};
-
-TEST_F(GrowingPoolTest, EngineThatRetiresAGroupKeepsItsCallsUntilTheyEnd) {
-  const auto is_serving = [](const control::EngineStatus& engine) { return engine.is_up && engine.quota > 0; };
-  const auto is_retiring = [](const control::EngineStatus& engine) { return engine.quota == 0 && engine.load > 0; };
-  for (const std::size_t index : {kSmallPoolSize, kSmallPoolSize + 1}) {
-    faults.restart_host(environment.topology.get_engine_host(index), 6s);
-  }
-  scheduler.advance_time(5s);
-  ASSERT_EQ(count_memberships(is_serving), kGroupCount * kSmallPoolSize);
-  for (std::size_t count = 0; count < kGroupCount * kSmallPoolSize; ++count) {
-    Border& client = cluster.get_border(count % kGroupCount);
-    client.start_call(client.describe_call(1),
-                      [](const Response& response) { EXPECT_EQ(response.outcome, Outcome::ok); });
-  }
-  scheduler.advance_time(500ms);
-  environment.checker.set_expectations({.max_gap = 3ms, .forbids_loss = true, .forbids_refusals = true});
-  scheduler.advance_time(4s);
-  environment.checker.check_running_gaps();
-  EXPECT_GT(count_memberships(is_retiring), 0);
-
-  for (std::size_t group = 0; group < kGroupCount; ++group) {
-    Border& client = cluster.get_border(group);
-    for (const CallNumber call : client.list_live_calls()) client.end_call(call, /*loses_teardown=*/false);
-  }
-  scheduler.advance_time(1s);
-  EXPECT_EQ(count_memberships([](const control::EngineStatus& engine) { return !engine.is_up || engine.load > 0; }), 0);
-  EXPECT_LT(count_memberships([](const control::EngineStatus&) { return true; }), kGroupCount * (kSmallPoolSize + 2));
+  EXPECT_EQ(std::ranges::count(memberships, "engine-0", &control::EngineStatus::name), kGroupCount);
 }
 
 }  // namespace

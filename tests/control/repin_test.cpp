@@ -168,7 +168,7 @@ TEST(EngineLinks, RepinDefersActivationForALimitedTime) {
   Duration delay{};
   for (; effects.message_count == 0 && delay < 1s; delay += 3ms) {
     links.defer_activation();
-    links.finish_round({}, 3ms, /*has_waiting_requests=*/false);
+    links.finish_round(3ms, /*has_waiting_requests=*/false);
   }
   EXPECT_GT(delay, 50ms);
   EXPECT_LT(delay, 150ms);

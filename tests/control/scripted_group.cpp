@@ -80,7 +80,7 @@ void ScriptedGroupTest::start_engine(std::size_t index, std::optional<proto::Cap
                         .capabilities = std::move(capabilities),
                         .can_refuse = [](const proto::Call& call) { return call.service().record(); }};
   for (std::size_t relay = 0; relay < kNodeCount; ++relay) {
-    config.groups[GroupId{0}].push_back(get_relay_address(relay).endpoint);
+    config.groups[GroupId{0}].relays.push_back(get_relay_address(relay).endpoint);
   }
   engines[index] = std::make_unique<ScriptedEngine>(ScriptedEngine{{config, ++last_id_}});
   engines[index]->plane.handle_tick(now, engines[index]->effects);

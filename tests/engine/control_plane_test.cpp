@@ -1,7 +1,6 @@
 #include "engine/control_plane.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/engine/relay_messages.hpp"
 
@@ -15,8 +14,8 @@ using testing::IsEmpty;
 constexpr RelayAddress kActive{GroupId{0}, {Ipv4Address{1}, 1}};
 constexpr RelayAddress kStandby{GroupId{0}, {Ipv4Address{2}, 1}};
 constexpr RelayAddress kOtherActive{GroupId{1}, {Ipv4Address{3}, 1}};
-const engine::GroupTable kOneGroup = {{kActive.group, {kActive.endpoint, kStandby.endpoint}}};
-const engine::GroupTable kTwoGroups = {*kOneGroup.begin(), {kOtherActive.group, {kOtherActive.endpoint}}};
+const engine::GroupTable kOneGroup = {{kActive.group, {{kActive.endpoint, kStandby.endpoint}}}};
+const engine::GroupTable kTwoGroups = {*kOneGroup.begin(), {kOtherActive.group, {{kOtherActive.endpoint}}}};
 
 class ControlPlaneTest : public testing::Test {
  protected:
@@ -98,46 +97,32 @@ TEST_F(ControlPlaneTest, GivesANewActiveTheInventoryWithVersionsAndTheOffer) {
   EXPECT_EQ(get_offer(kStandby).quota(), 1000U);
 }
 
-TEST_F(ControlPlaneTest, JoinsNoOtherGroupWhileDrained) {
-  add_second_group();
-  engine::GroupTable groups = kTwoGroups;
-  for (const GroupId id : {GroupId{2}, GroupId{3}}) groups[id] = {Endpoint{}};
-  set_groups(groups);
-  const auto count_joined_groups = [&](bool is_draining) {
-    proto::RelayMessage message = make_relay_message(1);
-    message.mutable_demand()->set_is_draining(is_draining);
-    send_message(kActive, message);
-    while (plane.get_group_count() == kTwoGroups.size()) advance_time(engine::ControlPlane::kTickInterval);
-    const RelayAddress queried = connections.rbegin()->first;
-    message.mutable_demand()->set_is_draining(false);
-    send_message(queried, make_activate());
-    send_message(queried, message);
-    return plane.get_group_count() - kTwoGroups.size();
-  };
-  EXPECT_EQ(count_joined_groups(true), 0U);
-  EXPECT_EQ(count_joined_groups(false), 1U);
-}
-
-// A group that is not queried cannot learn that the engine has restarted, and so keeps waiting for its report.
-TEST_F(ControlPlaneTest, KnownIssueEngineThatFinishesAGroupsCallsQueriesNoOtherGroup) {
+TEST_F(ControlPlaneTest, EngineThatFinishesAGroupsCallsConnectsToEveryOtherGroup) {
   send_message(kActive, make_session(5));
   engine::GroupTable groups;
-  for (const GroupId id : {GroupId{1}, GroupId{2}, GroupId{3}}) groups[id] = {Endpoint{}};
+  for (const GroupId id : {GroupId{1}, GroupId{2}, GroupId{3}}) groups[id] = {{Endpoint{}}};
   set_groups(groups);
-  for (const auto& [id, relays] : groups) send_message({id}, make_activate());
-  groups.insert({*kOneGroup.begin(), {GroupId{4}, {Endpoint{}}}});
+  for (const auto& [id, group] : groups) send_message({id}, make_activate());
+  groups.insert({*kOneGroup.begin(), {GroupId{4}, {{Endpoint{}}}}});
   set_groups(groups);
-  const auto check_query = [&] {
-    for (Duration time{}; time < 20s; time += engine::ControlPlane::kTickInterval) {
-      advance_time(engine::ControlPlane::kTickInterval);
-      if (connections.contains({GroupId{4}})) return true;
-    }
-    return false;
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_query()), "check_query");
-  send_message(kActive, make_deletion(5));
+  EXPECT_TRUE(connections.contains({GroupId{4}}));
+}
+
+TEST_F(ControlPlaneTest, SharesFollowTheWeightsAndTheUsableCapacity) {
+  engine::GroupTable groups = kTwoGroups;
+  groups[kOtherActive.group].weight = 3;
+  set_groups(groups);
+  send_message(kOtherActive, make_activate());
   send_message(kActive, make_commit(get_offer(kActive)));
-  EXPECT_TRUE(check_query());
+  EXPECT_EQ(get_offer(kActive).quota(), 250U);
+  EXPECT_EQ(get_offer(kOtherActive).quota(), 750U);
+  plane.limit_capacity(400, effects);
+  perform_effects();
+  for (const RelayAddress relay : {kActive, kOtherActive, kActive, kOtherActive}) {
+    send_message(relay, make_commit(get_offer(relay)));
+  }
+  EXPECT_EQ(get_offer(kActive).quota(), 100U);
+  EXPECT_EQ(get_offer(kOtherActive).quota(), 300U);
 }
 
 TEST_F(ControlPlaneTest, IgnoresAReplacedActive) {
@@ -179,12 +164,12 @@ TEST_F(ControlPlaneTest, APartitionedGroupWithCallsKeepsItsQuota) {
   EXPECT_EQ(get_offer(kOtherActive).quota(), 0U);
 }
 
-TEST_F(ControlPlaneTest, APartitionedGroupWithoutCallsLosesItsQuotaAndTheIncarnation) {
+TEST_F(ControlPlaneTest, APartitionedGroupWithoutCallsLosesItsExcessQuotaAndTheIncarnation) {
   const std::uint64_t incarnation = connections.at(kActive).registration.incarnation();
   plane.handle_disconnected(kActive);
   add_second_group();
   advance_time(1min);
-  EXPECT_EQ(get_offer(kOtherActive).quota(), 1000U);
+  EXPECT_EQ(get_offer(kOtherActive).quota(), 500U);
   EXPECT_NE(connections.at(kActive).registration.incarnation(), incarnation);
 }
 

@@ -19,7 +19,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   port::MemoryPort port({2});
   engine::FrameTransport transport(port, 0, kEngine.address);
   engine::MediaPlane media(kEngine.address, test::kEngineSecret, application);
-  engine::ControlPlane control({.capacity = 10, .groups = {{kRelay.group, {kRelay.endpoint}}}}, 1);
+  engine::ControlPlane control({.capacity = 10, .groups = {{kRelay.group, {{kRelay.endpoint}}}}}, 1);
   engine::Effects effects;
   TimePoint now{1h};
   const auto inject_datagram = [&](Bytes bytes) {

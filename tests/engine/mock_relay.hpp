@@ -35,7 +35,8 @@ class MockRelay {
   }
 
   engine::Config make_engine_config() const {
-    return {.name = "engine", .media_address = engine_address_, .capacity = 300, .groups = {{GroupId{0}, {endpoint_}}}};
+    return {
+        .name = "engine", .media_address = engine_address_, .capacity = 300, .groups = {{GroupId{0}, {{endpoint_}}}}};
   }
 
   // All slots are moved to steering bucket 0, so that one socket receives for all legs.

@@ -18,29 +18,24 @@ struct GroupModel {
   bool is_partitioned = false;
   std::map<std::size_t, Link> links;
 
-  proto::Demand get_demand() const {
-    proto::Demand demand;
+  double get_load() const {
     double load = 0;
-    for (const auto& [index, link] : links) {
-      load += link.load;
-      demand.set_quota(demand.quota() + link.offer.quota());
-      demand.set_engine_count(demand.engine_count() + (link.offer.quota() > 0));
-      const auto smaller_quota = std::min<std::uint32_t>(demand.reserve(), link.offer.quota());
-      demand.set_max_useful_quota(std::max(demand.max_useful_quota(), smaller_quota));
-      demand.set_reserve(std::max<std::uint64_t>(demand.reserve(), link.offer.quota()));
-    }
-    if (demand.reserve() == demand.quota()) demand.set_reserve(0);
-    demand.set_load(std::llround(load));
-    return demand;
+    for (const auto& [index, link] : links) load += link.load;
+    return load;
+  }
+
+  double get_reserve() const {
+    double reserve = 0;
+    for (const auto& [index, link] : links) reserve = std::max<double>(reserve, link.offer.quota());
+    return reserve;
   }
 
   // Returns the load that is refused.
   double replace_calls(double ending_fraction) {
     for (auto& [index, link] : links)
       link.load = link.load < 1 && link.offer.quota() == 0 ? 0 : link.load * (1 - ending_fraction);
-    const proto::Demand demand = get_demand();
-    const double requested = std::max(target_load - demand.load(), 0.0);
-    const double admitted = std::clamp(sum_room(1) - demand.reserve(), 0.0, requested);
+    const double requested = std::max(target_load - get_load(), 0.0);
+    const double admitted = std::clamp(sum_room(1) - get_reserve(), 0.0, requested);
     double utilization = 0;
     for (int bit = 1; bit <= 24; ++bit) {
       if (sum_room(utilization + std::ldexp(1, -bit)) <= admitted) utilization += std::ldexp(1, -bit);
@@ -59,7 +54,7 @@ struct GroupModel {
 
 class PoolModel {
  public:
-  // Also the round-trip time of a message, and the interval of Demand.
+  // Also the round-trip time of a message.
   static constexpr Duration kStep = 50ms;
   static constexpr Duration kMeanHoldTime = 60s;
 
@@ -68,18 +63,18 @@ class PoolModel {
     double peak_refused_load = 0;
     // The largest sum, on one engine, of what the groups' logs allow.
     double peak_granted_quota = 0;
-    std::size_t peak_group_count = 0;
     std::size_t quota_change_count = 0;
-    std::size_t join_count = 0;
   };
 
-  PoolModel(std::size_t group_count, std::size_t engine_count, std::uint32_t capacity, std::uint64_t seed)
-      : groups(group_count), capacity_(capacity) {
+  // `weights` has one entry per group. Only their ratios matter.
+  PoolModel(const std::vector<double>& weights, std::size_t engine_count, std::uint32_t capacity, std::uint64_t seed)
+      : capacity_(capacity) {
+    set_weights(weights);
     for (std::size_t index = 0; index < engine_count; ++index) start_engine(index, seed);
   }
 
   void start_engine(std::size_t index, std::uint64_t seed) {
-    const engine::Config config{.capacity = capacity_, .groups = make_group_table()};
+    const engine::Config config{.capacity = capacity_, .groups = group_table_};
     engines_.emplace(index, Engine{{config, seed << 16 | index}});
   }
 
@@ -91,7 +86,7 @@ class PoolModel {
       for (std::size_t index = 0; index < groups.size(); ++index) {
         groups[index].target_load += (loads[index] - groups[index].target_load) / step_count;
         refused_load += groups[index].replace_calls(1.0 * kStep / kMeanHoldTime);
-        if (!groups[index].is_partitioned) send_demand(static_cast<GroupId>(index));
+        if (!groups[index].is_partitioned) send_commits(static_cast<GroupId>(index));
       }
       statistics_.peak_refused_load = std::max(statistics_.peak_refused_load, refused_load);
       now_ += kStep;
@@ -100,10 +95,14 @@ class PoolModel {
     return statistics_;
   }
 
-  void add_group() {
-    groups.emplace_back();
+  // Further weights add groups.
+  void set_weights(const std::vector<double>& weights) {
+    groups.resize(weights.size());
+    for (std::size_t index = 0; index < weights.size(); ++index) {
+      group_table_[static_cast<GroupId>(index)] = {{Endpoint{}}, static_cast<std::uint32_t>(weights[index])};
+    }
     for (auto& [index, engine] : engines_) {
-      engine.plane.set_groups(make_group_table(), now_, effects_);
+      engine.plane.set_groups(group_table_, now_, effects_);
       perform_effects(index, engine);
     }
   }
@@ -133,18 +132,9 @@ class PoolModel {
     std::map<GroupId, std::vector<proto::RelayMessage>> inboxes;
   };
 
-  engine::GroupTable make_group_table() const {
-    engine::GroupTable table;
-    for (std::size_t index = 0; index < groups.size(); ++index) table[static_cast<GroupId>(index)] = {Endpoint{}};
-    return table;
-  }
-
-  void send_demand(GroupId id) {
-    proto::RelayMessage message = make_relay_message(1);
-    *message.mutable_demand() = groups[to_underlying(id)].get_demand();
+  void send_commits(GroupId id) {
     for (const auto& [index, link] : groups[to_underlying(id)].links) {
-      std::vector<proto::RelayMessage>& inbox = engines_.at(index).inboxes.at(id);
-      inbox.insert(inbox.end(), {make_commit(link.offer, std::ceil(link.load)), message});
+      engines_.at(index).inboxes.at(id).push_back(make_commit(link.offer, std::ceil(link.load)));
     }
   }
 
@@ -166,7 +156,6 @@ class PoolModel {
       granted_quota += std::max<double>(link.offer.quota(), link.load);
     }
     statistics_.peak_granted_quota = std::max(statistics_.peak_granted_quota, granted_quota);
-    statistics_.peak_group_count = std::max(statistics_.peak_group_count, engine.plane.get_group_count());
   }
 
   void perform_effects(std::size_t index, Engine& engine) {
@@ -183,12 +172,12 @@ class PoolModel {
       } else if (message != nullptr && message->has_quota_offer()) {
         const std::uint32_t previous = std::exchange(group.links.at(index).offer, message->quota_offer()).quota();
         statistics_.quota_change_count += previous != message->quota_offer().quota();
-        statistics_.join_count += previous == 0 && message->quota_offer().quota() > 0;
       }
     }
   }
 
   std::uint32_t capacity_;
+  engine::GroupTable group_table_;
   TimePoint now_{1h};
   std::map<std::size_t, Engine> engines_;
   engine::Effects effects_;

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -34,37 +33,38 @@ class PoolTest : public testing::Test {
     const PoolModel::Statistics statistics = pool.run_ramp(loads, duration);
     EXPECT_EQ(statistics.peak_refused_load, 0);
     EXPECT_LE(statistics.peak_granted_quota, kCapacity);
-    EXPECT_LE(statistics.peak_group_count, 4U);
     return statistics;
   }
 
-  PoolModel pool{kGroupCount, kEngineCount, kCapacity, 1};
+  PoolModel pool{distribute_load(kPeakLoad), kEngineCount, kCapacity, 1};
 };
 
-TEST_F(PoolTest, ConvergesUnderConstantLoad) {
-  run_ramp(distribute_load(kPeakLoad), 20s);
-  const PoolModel::Statistics statistics = run_ramp(distribute_load(kPeakLoad), 10s);
-  EXPECT_EQ(statistics.join_count, 0U);
-  EXPECT_LT(statistics.quota_change_count, kEngineCount);
+TEST_F(PoolTest, NoQuotaFollowsTheLoad) {
+  EXPECT_EQ(run_ramp(distribute_load(kPeakLoad / 2), 10s).quota_change_count, 0U);
+}
+
+TEST_F(PoolTest, ReservesAddUpToOneEngine) {
+  double reserve = 0;
+  for (const GroupModel& group : pool.groups) reserve += group.get_reserve();
+  EXPECT_EQ(reserve, kCapacity);
 }
 
 TEST_F(PoolTest, RefusesNothingUpTo95Percent) { run_ramp(distribute_load(0.95 * kCapacity * (kEngineCount - 1)), 10s); }
 
-TEST_F(PoolTest, FollowsAReversalOfTheSkew) {
+TEST_F(PoolTest, NoEngineIsOverbookedWhileTheWeightsAreReversed) {
   std::vector<double> loads = distribute_load(kPeakLoad);
   std::ranges::reverse(loads);
-  EXPECT_GT(run_ramp(loads, 120s).join_count, 0U);
+  pool.set_weights(loads);
+  EXPECT_LE(pool.run_ramp(loads, 120s).peak_granted_quota, kCapacity);
+  run_ramp(loads, 10s);
 }
 
 TEST_F(PoolTest, MovesAThirdOfTheLoadToAGroupAddedAtRunTime) {
-  run_ramp(distribute_load(kPeakLoad), 10s);
-  pool.add_group();
-  std::vector<double> loads = distribute_load(kPeakLoad);
-  loads.push_back(0);
-  run_ramp(loads, 2s);
-  loads = distribute_load(kPeakLoad * 2 / 3);
+  std::vector<double> loads = distribute_load(kPeakLoad * 2 / 3);
   loads.push_back(kPeakLoad / 3);
-  run_ramp(loads, 60s);
+  pool.set_weights(loads);
+  EXPECT_LE(pool.run_ramp(loads, 60s).peak_granted_quota, kCapacity);
+  run_ramp(loads, 10s);
 }
 
 TEST_F(PoolTest, AbsorbsARackFailure) {
@@ -72,95 +72,48 @@ TEST_F(PoolTest, AbsorbsARackFailure) {
   run_ramp(distribute_load(kPeakLoad), 2s);
 }
 
-TEST_F(PoolTest, OtherGroupsGrowWhileAPartitionedGroupKeepsItsQuota) {
-  const std::uint64_t quota = pool.groups[1].get_demand().quota();
+TEST_F(PoolTest, PartitionedGroupKeepsItsQuotaDespiteALowerWeight) {
   pool.partition_group(GroupId{1});
-  run_ramp(distribute_load(1.08 * kPeakLoad), 15s);
-  EXPECT_EQ(pool.groups[1].get_demand().quota(), quota);
+  std::vector<double> weights = distribute_load(kPeakLoad);
+  weights[1] = 1;
+  pool.set_weights(weights);
+  EXPECT_LE(pool.run_ramp(distribute_load(kPeakLoad), 15s).peak_granted_quota, kCapacity);
 }
 
-TEST(SmallPool, ReservesOfManyGroupsCauseNoEarlyRefusals) {
-  PoolModel pool{kGroupCount, 20, kCapacity, 1};
-  const double load = 0.95 * 19 * kCapacity;
-  pool.run_ramp(distribute_load(0), 1s);
-  EXPECT_EQ(pool.run_ramp(distribute_load(load), 60s).peak_refused_load, 0);
-}
-
-TEST(SmallPool, RollingRestartLeavesEveryGroupRoomForItsCalls) {
-  constexpr std::size_t kSmallEngineCount = 4;
-  const std::vector loads(5, 0.12 * kSmallEngineCount * kCapacity);
-  for (std::uint64_t seed = 0; seed < 20; ++seed) {
-    PoolModel pool{loads.size(), kSmallEngineCount, kCapacity, seed};
-    pool.run_ramp(loads, 10s);
-    for (std::size_t count = 0; count < 3 * kSmallEngineCount; ++count) {
-      pool.kill_engine(count % kSmallEngineCount);
-      for (const GroupModel& group : pool.groups) ASSERT_GT(group.get_demand().quota(), loads[0]) << "seed " << seed;
-      pool.start_engine(count % kSmallEngineCount, 100 * (seed + 1) + count);
-      pool.run_ramp(loads, 3s);
-    }
+TEST(Pool, ReservesOfManyGroupsCauseNoEarlyRefusals) {
+  for (const std::size_t engine_count : {20, 40}) {
+    const std::vector<double> loads = distribute_load(0.95 * (engine_count - 1) * kCapacity);
+    PoolModel pool{loads, engine_count, kCapacity, 1};
+    pool.run_ramp(distribute_load(0), 1s);
+    EXPECT_EQ(pool.run_ramp(loads, 60s).peak_refused_load, 0) << engine_count;
   }
 }
 
-// A restarted engine first divides its capacity among two groups.
-TEST(SmallPool, QuotasEvenOutAfterARollingRestart) {
-  PoolModel pool{kGroupCount, 4, kCapacity, 1};
+TEST(Pool, RollingRestartRestoresEveryQuota) {
   const std::vector<double> loads = distribute_load(0.85 * 3 * kCapacity);
+  PoolModel pool{loads, 4, kCapacity, 1};
   pool.run_ramp(loads, 10s);
   for (std::size_t count = 0; count < 8; ++count) {
     pool.kill_engine(count % 4);
+    for (const GroupModel& group : pool.groups) ASSERT_GT(group.get_load() + group.sum_room(1), group.target_load);
     pool.start_engine(count % 4, 100 + count);
-    pool.run_ramp(loads, 3s);
-  }
-  pool.run_ramp(loads, 30s);
-  EXPECT_EQ(pool.run_ramp(loads, 1s).peak_refused_load, 0);
-}
-
-TEST(MediumPool, KnownIssueReservesOfManyGroupsCauseEarlyRefusals) {
-  PoolModel pool{kGroupCount, 40, kCapacity, 1};
-  const double load = 0.95 * 39 * kCapacity;
-  pool.run_ramp(distribute_load(0), 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pool.run_ramp(distribute_load(load), 60s).peak_refused_load, 0), "refused_load");
-}
-
-TEST(SmallPool, GivesEachGroupTwoEngines) {
-  for (std::uint64_t seed = 0; seed < 60; ++seed) {
-    const std::size_t group_count = 4 + seed % 5;
-    PoolModel pool{group_count, 2 + seed % 3, kCapacity, seed};
-    EXPECT_LE(pool.run_ramp(std::vector(group_count, 100.0), 10s).peak_granted_quota, kCapacity);
-    for (const GroupModel& group : pool.groups) EXPECT_GE(group.get_demand().engine_count(), 2U) << "seed " << seed;
+    pool.run_ramp(loads, 300ms);
+    ASSERT_EQ(pool.run_ramp(loads, 1s).peak_refused_load, 0);
   }
 }
 
-TEST(QuotaPolicy, OnlyAGroupWithManyEnginesIsSurplus) {
-  std::vector<engine::GroupDemand> groups(
-      4, {.required_quota = 1, .total_quota = 90, .own_quota = 10, .engine_count = 20});
-  EXPECT_EQ(engine::select_surplus_group(groups), std::nullopt);
-  ++groups[2].engine_count;
-  EXPECT_EQ(engine::select_surplus_group(groups), 2U);
-}
-
-TEST(QuotaPolicy, GroupWithoutQuotaGetsSomeWhileAnotherIsShort) {
-  const std::vector<engine::GroupDemand> groups{{.required_quota = 37, .total_quota = 28, .own_quota = 24},
-                                                {.required_quota = 5}};
-  EXPECT_GT(engine::divide_capacity(24, groups).at(1), 0U);
-}
-
-TEST(QuotaPolicy, AdmittedCallsPrecedeAnotherGroupsReserve) {
-  const std::vector<engine::GroupDemand> groups{
-      {.required_quota = 590, .total_quota = 460, .own_quota = 200, .reserve = 260},
-      {.required_quota = 150, .total_quota = 100, .own_quota = 100}};
-  EXPECT_EQ(engine::divide_capacity(300, groups).at(1), 150U);
-}
-
-RC_GTEST_PROP(QuotaPolicy, DividesExactlyTheCapacity, (std::uint32_t capacity)) {
-  std::vector<engine::GroupDemand> groups(*rc::gen::inRange(1, 9));
-  for (engine::GroupDemand& group : groups) {
-    group.required_quota = *rc::gen::arbitrary<std::uint32_t>();
-    group.total_quota = *rc::gen::arbitrary<std::uint32_t>();
-    group.own_quota = *rc::gen::arbitrary<std::uint32_t>();
+RC_GTEST_PROP(Shares, SumToTheCapacityAndFollowTheWeights, (std::uint32_t capacity)) {
+  engine::GroupTable groups;
+  double total_weight = 0;
+  for (int count = *rc::gen::inRange(1, 65); count > 0; --count) {
+    total_weight += groups[static_cast<GroupId>(count)].weight = *rc::gen::inRange(1, 10'000'001);
   }
-  const std::vector<std::uint32_t> quotas = engine::divide_capacity(capacity, groups);
-  RC_ASSERT(std::accumulate(quotas.begin(), quotas.end(), std::uint64_t{0}) == capacity);
+  std::uint64_t total_share = 0;
+  for (const auto& [id, share] : engine::divide_capacity(capacity, groups)) {
+    RC_ASSERT(std::abs(share - capacity * (groups[id].weight / total_weight)) < 1.001);
+    total_share += share;
+  }
+  RC_ASSERT(total_share == capacity);
 }
 
 }  // namespace

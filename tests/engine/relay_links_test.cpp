@@ -21,7 +21,7 @@ struct IdleTransport final : Transport {
 // Each connection delivers the engine's first frame and all of the relay's. Datagrams always arrive.
 class RelayLinksTest : public testing::Test, RelayLinks::Io {
  protected:
-  RelayLinksTest() { plane.set_groups({{kRelay.group, {kRelay.endpoint}}}, now, links.get_effects()); }
+  RelayLinksTest() { plane.set_groups({{kRelay.group, {{kRelay.endpoint}}}}, now, links.get_effects()); }
 
   void open_connection(net::ConnectionId id) {
     is_first_frame = true;

@@ -71,7 +71,7 @@ class ChurnRelay final : private control::Effects {
     proto::RelayMessage message;
     check_invariant(message.ParseFromString(payload), "payload is a RelayMessage");
     proto::EngineMessage reply;
-    if (message.has_demand()) reply.mutable_demand_receipt();
+    if (message.has_keepalive()) reply.mutable_keepalive_reply();
     if (message.has_session_batch()) {
       reply.mutable_receipt()->set_revision(message.session_batch().revision());
     }

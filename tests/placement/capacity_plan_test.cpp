@@ -24,15 +24,6 @@ TEST(Reserve, CoversTheCallsOfAnEngineWithoutQuota) {
   EXPECT_EQ(compute_reserve(engines, ReservePolicy::largest_engine), 16U);
 }
 
-TEST(Reserve, MakesQuotaAboveTheSecondLargestUseless) {
-  std::vector<rules::Engine> engines = create_engines({70, 100, 50});
-  EXPECT_EQ(compute_max_useful_quota(engines, ReservePolicy::largest_failure_domain), 70U);
-  for (const std::size_t index : {0, 2}) engines[index].record.set_failure_domain("rack");
-  EXPECT_EQ(compute_max_useful_quota(engines, ReservePolicy::largest_failure_domain), 0U);
-  engines[0].record.set_is_draining(true);
-  EXPECT_EQ(compute_max_useful_quota(engines, ReservePolicy::largest_engine), 50U);
-}
-
 TEST(Reserve, CoversTheLargestDomainUnlessItIsTheOnlyOne) {
   auto engines = create_engines({100, 70, 50});
   engines[1].record.set_failure_domain("rack");

@@ -135,29 +135,24 @@ bool Cluster::is_group_settled(std::size_t group) const {
     if (!environment.chosen_views[group].has_journal(environment.topology.get_voter_id(host), files.journal_id))
       return false;
   }
-  control::Status status = active.get_status();
-  // An engine that chooses other groups after a restart is listed as down until its next visit.
-  if (environment.topology.group_count > environment.topology.max_served_group_count) {
-    std::erase_if(status.engines,
-                  [](const auto& engine) { return !engine.is_up && !engine.is_connected && engine.load == 0; });
-  }
+  const control::Status status = active.get_status();
   const auto is_usable = [](const control::EngineStatus& engine) { return engine.is_up && engine.is_connected; };
-  // A shared engine need not give quota to each group, but only a full pool may leave a group with none.
-  std::size_t required_count = engines_.size();
-  if (environment.topology.group_count > 1) required_count = is_pool_full() ? 0 : 1;
-  return status.is_serving && status.engines.size() >= required_count && std::ranges::all_of(status.engines, is_usable);
+  return status.is_serving && status.engines.size() >= engines_.size() &&
+         std::ranges::all_of(status.engines, is_usable);
 }
 
-bool Cluster::is_pool_full(std::uint32_t cost, std::optional<std::size_t> crashed_engine_index) const {
+bool Cluster::is_share_full(std::size_t group, std::uint32_t cost,
+                            std::optional<std::size_t> crashed_engine_index) const {
   const std::vector<std::uint32_t>& capacities = environment.topology.engine_capacities;
   std::uint32_t free_cost = 0;
-  std::uint32_t max_capacity = 0;
+  std::uint32_t max_share = 0;
   for (std::size_t index = 0; index < engines_.size(); ++index) {
     if (index == crashed_engine_index && engines_.size() > 2) continue;
-    free_cost += capacities[index] - engines_[index]->get_load();
-    max_capacity = std::max(max_capacity, capacities[index]);
+    const std::uint32_t share = capacities[index] / environment.topology.group_count;
+    free_cost += share - std::min(share, engines_[index]->get_load(static_cast<GroupId>(group)));
+    max_share = std::max(max_share, share);
   }
-  return free_cost < max_capacity + cost;
+  return free_cost < max_share + cost;
 }
 
 Duration Cluster::maintain_connections() {

@@ -36,9 +36,9 @@ class Cluster {
   // Every group has all its relays, voters and journals in the view and all its engines up, and every call has media.
   bool is_settled() const;
   void trace_status() const;
-  // With a further `cost`, less than the capacity of the largest engine would be free. `crashed_engine_index` does not
-  // count, unless that leaves only one engine, for which a relay keeps no reserve.
-  bool is_pool_full(std::uint32_t cost = 1, std::optional<std::size_t> crashed_engine_index = {}) const;
+  // With a further `cost`, less than its share of the largest engine would be free for `group`. `crashed_engine_index`
+  // does not count, unless that leaves only one engine, for which a relay keeps no reserve.
+  bool is_share_full(std::size_t group, std::uint32_t cost, std::optional<std::size_t> crashed_engine_index) const;
 
   Environment environment;
   StateLossTracker state_losses{*this};

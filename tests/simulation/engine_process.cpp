@@ -4,16 +4,20 @@ namespace pomona::simulation {
 namespace {
 
 // A relay's endpoint carries its host index as the port.
-engine::Config make_engine_config(const Topology& topology, std::size_t engine_index) {
-  engine::Config config{.name = fmt::format("engine-{}", engine_index),
-                        .media_address = get_host_address(topology.get_engine_host(engine_index)),
-                        .capacity = topology.engine_capacities[engine_index],
-                        .max_served_group_count = topology.max_served_group_count};
+engine::GroupTable make_group_table(const Topology& topology) {
+  engine::GroupTable groups;
   for (HostIndex host = 0; topology.is_relay(host); ++host) {
-    config.groups[static_cast<GroupId>(host / topology.relay_count)].push_back(
+    groups[static_cast<GroupId>(host / topology.relay_count)].relays.push_back(
         {get_host_address(host), static_cast<std::uint16_t>(host)});
   }
-  return config;
+  return groups;
+}
+
+engine::Config make_engine_config(const Topology& topology, std::size_t engine_index) {
+  return {.name = fmt::format("engine-{}", engine_index),
+          .media_address = get_host_address(topology.get_engine_host(engine_index)),
+          .capacity = topology.engine_capacities[engine_index],
+          .groups = make_group_table(topology)};
 }
 
 bool is_answered(const proto::Call& call) {
@@ -57,6 +61,12 @@ const engine::SessionDescription* EngineProcess::find_session(CallNumber call) c
     if (session.call == call) return &session.description;
   }
   return nullptr;
+}
+
+void EngineProcess::set_group_weights(const std::vector<std::uint32_t>& weights) {
+  engine::GroupTable groups = make_group_table(environment_.topology);
+  for (auto& [id, group] : groups) group.weight = weights.at(to_underlying(id));
+  thread_.post_task([this, groups] { control_plane_.set_groups(groups, read_clock(), links_.get_effects()); });
 }
 
 Duration EngineProcess::poll_thread() {
@@ -156,9 +166,11 @@ void EngineProcess::handle_tick(TimePoint now, engine::MediaOutput& output) {
   }
 }
 
-std::uint32_t EngineProcess::get_load() const {
+std::uint32_t EngineProcess::get_load(std::optional<GroupId> group) const {
   std::uint32_t load = 0;
-  for (const auto& [index, session] : sessions_) load += session.description.call.cost();
+  for (const auto& [index, session] : sessions_) {
+    if (!group || session.description.address.group == group) load += session.description.call.cost();
+  }
   return load;
 }
 

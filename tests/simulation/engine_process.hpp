@@ -19,7 +19,10 @@ class EngineProcess final : public Process, private engine::Application, private
   void reset_connections(HostIndex reset_host);
   std::size_t get_session_count() const { return sessions_.size(); }
   const engine::SessionDescription* find_session(CallNumber call) const;
-  std::uint32_t get_load() const;
+  // Without `group`, of all groups.
+  std::uint32_t get_load(std::optional<GroupId> group = {}) const;
+  // One per group. They are equal after a start.
+  void set_group_weights(const std::vector<std::uint32_t>& weights);
   void preempt_thread(Duration duration) { thread_.preempt_thread(duration); }
 
   // While set, the engine answers control requests and probes, but neither sends nor consumes RTP.

@@ -32,7 +32,6 @@ Topology draw_topology(Scheduler& scheduler, bool is_capacity_short, RunOptions 
   topology.engine_capacities.resize(2 + scheduler.draw_index(3));
   if (topology.group_count == 3 && scheduler.draw_event(0.5)) {
     topology.group_count = 4;
-    topology.max_served_group_count = 2 + scheduler.draw_index(2);
     topology.engine_capacities.resize(6);
   }
   for (std::uint32_t& capacity : topology.engine_capacities) {
@@ -65,7 +64,7 @@ class RandomRun {
     wait_until_settled();
     cluster_.environment.duplicate_probability = 0.2;
     for (std::size_t group = 0; group < topology_.group_count; ++group) {
-      scheduler_.repeat_task([this, group] { return change_calls(cluster_.get_border(group)); });
+      scheduler_.repeat_task([this, group] { return change_calls(group); });
     }
     for (int episode = 0; episode < kEpisodeCount; ++episode) {
       expect_full_service();
@@ -116,7 +115,8 @@ class RandomRun {
                               : *candidates.at(scheduler_.draw_index(candidates.size()));
   }
 
-  Duration change_calls(Border& border) {
+  Duration change_calls(std::size_t group) {
+    Border& border = cluster_.get_border(group);
     checker_.check_running_gaps();
     const std::vector<CallNumber> calls = border.list_live_calls();
     // Tends toward five live calls.
@@ -131,13 +131,13 @@ class RandomRun {
       const bool must_succeed = !is_capacity_short_ && checker_.get_expectations().forbids_refusals;
       border.start_call(
           call,
-          [this, must_succeed, id = call.id(), cost = call.cost(), is_emergency = call.is_emergency(),
+          [this, group, must_succeed, id = call.id(), cost = call.cost(), is_emergency = call.is_emergency(),
            start_time = scheduler_.get_time()](const control::Response& response) {
             if (scheduler_.get_time() - start_time > kMaxRequestAge) return;
             const bool may_refuse =
                 !must_succeed || !checker_.get_expectations().forbids_refusals ||
                 (!is_emergency && response.outcome == control::Outcome::no_capacity &&
-                 cluster_.is_pool_full(cost, episode_ ? episode_->crashed_engine_index : std::nullopt));
+                 cluster_.is_share_full(group, cost, episode_ ? episode_->crashed_engine_index : std::nullopt));
             if (response.outcome == control::Outcome::ok || (may_refuse && control::is_refusal(response.outcome)))
               return;
             cluster_.trace_status();

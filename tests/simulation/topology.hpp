@@ -26,8 +26,6 @@ struct Topology {
   std::uint32_t virtual_port_count = 1024;
   // The relays' media.max_packet_rate.
   std::uint64_t max_packet_rate = 0;
-  // With more groups than this, each engine chooses which to serve.
-  std::uint32_t max_served_group_count = 3;
   // Streams carry DTMF and RTCP besides audio.
   bool has_mixed_media = false;
   // Engines and witnesses run on the machines of the relays, in turn.
