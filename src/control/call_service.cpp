@@ -133,6 +133,9 @@ PendingResponse CallService::execute(const CreateCall& request) {
   if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
   if (!has_standby_) return {.response = make_no_standby()};
   if (has_media_outage_) return {.response = make_media_outage_refusal()};
+  if (const Result<> result = state_.get_sbc_limiter().check_setup(call, state_.get_time()); !result) {
+    return {.response = {.outcome = Outcome::overloaded, .message = result.error()}};
+  }
   if (config_.max_packet_rate != 0 && !call.is_emergency &&
       table_.get_packet_rate() + rules::compute_packet_rate(call.legs) > config_.max_packet_rate) {
     return {.response = make_failure(Outcome::overloaded, "the call would exceed media.max_packet_rate, which is {}",
@@ -158,6 +161,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
   state.set_creation_time_us(state_.get_time().count());
   state.set_service_start_time_us(state_.get_time().count());
   ++counters_.created_call_count;
+  state_.get_sbc_limiter().record_setup(call);
   PendingResponse result = put_rule(std::move(state), call, *pin, request.fingerprint);
   if (may_be_copy) {
     challenge_holders(state_, *table_.find_rule(call.get_id()), {EndpointClaim::wait, EndpointClaim::wait});

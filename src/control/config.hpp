@@ -11,6 +11,7 @@
 
 #include "common/cluster_secret.hpp"
 #include "control/group_prefix.hpp"
+#include "control/sbc_limit.hpp"
 
 namespace pomona::control {
 
@@ -36,6 +37,7 @@ struct Config {
 
   // The packets per second that a relay can forward, as RuleTable::get_packet_rate counts them. 0: no limit.
   std::uint64_t max_packet_rate = 0;
+  std::vector<SbcLimit> sbc_limits;
 
   std::chrono::seconds idle_timeout = 60s;
   // Applies instead while a call is on hold or has a leg that is not yet signaled.

@@ -42,6 +42,7 @@ class Controller {
   TimePoint poll(TimePoint now);
 
   void set_group_prefixes(std::vector<GroupPrefix> prefixes);
+  void set_sbc_limits(const std::vector<SbcLimit>& limits) { state_.get_sbc_limiter().set_limits(limits, get_table()); }
   replication::LogIndex get_last_log_index() const { return replica_.get_last_index(); }
   const replication::Replica& get_replica() const { return replica_; }
   Status get_status() const;

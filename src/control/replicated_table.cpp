@@ -25,7 +25,9 @@ std::chrono::seconds get_idle_timeout(const Config& config, const rules::Rule& r
 }  // namespace
 
 ReplicatedTable::ReplicatedTable(const Config& config, ResponseQueue& responses)
-    : config_(config), responses_(responses), table_(create_table(config)) {}
+    : config_(config), responses_(responses), table_(create_table(config)) {
+  sbc_limiter_.set_limits(config.sbc_limits, *table_);
+}
 
 void ReplicatedTable::advance_time(GroupTime now) {
   constexpr GroupTime kMinStallDuration = 1s;
@@ -102,12 +104,14 @@ std::unique_ptr<replication::SnapshotSource> ReplicatedTable::create_snapshot() 
 
 void ReplicatedTable::reset_state() {
   table_ = create_table(config_);
+  sbc_limiter_.clear_calls();
   transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
 }
 
 Result<> ReplicatedTable::restore_chunk(std::string_view chunk) { return rules::apply_chunk(chunk, *table_, *this); }
 
 void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
+  sbc_limiter_.handle_rule_change(rule);
   const std::chrono::seconds idle_timeout = get_idle_timeout(config_, rule);
   for (std::uint8_t leg_index = 0; const rules::Leg& leg : rule.legs) {
     dataplane::Command& command = transaction_.dataplane_commands.emplace_back(dataplane::SetLeg{
@@ -139,6 +143,7 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
 }
 
 void ReplicatedTable::handle_rule_erasure(const rules::Rule& rule) {
+  sbc_limiter_.handle_rule_erasure(rule);
   for (const rules::Leg& leg : rule.legs) transaction_.dataplane_commands.emplace_back(dataplane::ClearLeg{leg.slot});
   if (rule.pin.is_set())
     transaction_.session_changes.push_back({SessionChange::Type::erasure, rule.pin, rule.get_key()});

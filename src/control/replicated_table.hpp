@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "control/response_queue.hpp"
+#include "control/sbc_limiter.hpp"
 #include "rules/rule_table.hpp"
 
 namespace pomona::control {
@@ -15,6 +16,8 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
 
   const rules::RuleTable& get_table() const { return *table_; }
   Transaction& get_transaction() { return transaction_; }
+  SbcLimiter& get_sbc_limiter() { return sbc_limiter_; }
+  const SbcLimiter& get_sbc_limiter() const { return sbc_limiter_; }
 
   // Sets the time of the next log entry, unless it already has commands: all commands of an entry share one time.
   void advance_time(GroupTime now);
@@ -72,6 +75,7 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   const Config& config_;
   ResponseQueue& responses_;
   std::unique_ptr<rules::RuleTable> table_;
+  SbcLimiter sbc_limiter_;
   GroupTime time_{};
   GroupTime last_repin_time_ = GroupTime::min();
   // Of the latest stall, whose queued requests are checked as of its start.

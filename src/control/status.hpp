@@ -42,6 +42,14 @@ struct FleetStatus {
   std::vector<GroupStatus> groups;
 };
 
+// Of an SBC that has limits.
+struct SbcStatus {
+  std::string name;
+  std::uint64_t call_count = 0;
+  // By those limits, since this process started.
+  std::uint64_t refused_call_count = 0;
+};
+
 // Totals since this process started.
 struct Counters {
   std::uint64_t created_call_count = 0;
@@ -67,6 +75,7 @@ struct Status {
   std::uint64_t admissible_cost = 0;
   std::vector<EngineStatus> engines;
   Counters counters;
+  std::vector<SbcStatus> sbcs;
   FleetStatus fleet;
 };
 

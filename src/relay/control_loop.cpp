@@ -48,6 +48,7 @@ void ControlLoop::post_config(const RelayConfig& config) {
   loop_.post_task([this, config] {
     connections_.set_peers(config.peers);
     iteration_.get_controller().set_group_prefixes(config.control.group_prefixes);
+    iteration_.get_controller().set_sbc_limits(config.control.sbc_limits);
     dataplane_.set_peer_media_addresses(config.dataplane.peer_media_addresses);
     dataplane_.set_control_sources(config.dataplane.control_sources);
   });

@@ -144,6 +144,13 @@ void add_engine_metrics(MetricList& list, const control::EngineStatus& engine) {
   list.add_gauge("pomona_engine_calls", "Calls of this group on the engine", engine.call_count, labels);
 }
 
+void add_sbc_metrics(MetricList& list, const control::SbcStatus& sbc) {
+  const Labels labels{{"sbc", sbc.name}};
+  list.add_gauge("pomona_sbc_calls", "Calls that count toward the SBC's max_calls", sbc.call_count, labels);
+  list.add_counter("pomona_sbc_refused_calls_total", "Setups that the SBC's limits refused", sbc.refused_call_count,
+                   labels);
+}
+
 void add_request_metrics(MetricList& list, const RequestCounters& counters, const ng::Counters& ng) {
   for (std::size_t index = 0; index < kOutcomeNames.size(); ++index) {
     list.add_counter("pomona_requests_total", "Control requests by outcome", counters.outcome_counts[index],
@@ -207,6 +214,7 @@ std::string format_metrics(const MetricSources& sources) {
   add_journal_metrics(list, sources.journal);
   add_call_metrics(list, sources.control);
   for (const control::EngineStatus& engine : sources.control.engines) add_engine_metrics(list, engine);
+  for (const control::SbcStatus& sbc : sources.control.sbcs) add_sbc_metrics(list, sbc);
   add_request_metrics(list, sources.requests, sources.ng);
   add_media_metrics(list, sources.dataplane, sources.port);
   add_process_metrics(list);

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <set>
+
 #include "common/cpus.hpp"
 #include "common/random.hpp"
 #include "net/http_client.hpp"
@@ -230,6 +232,31 @@ void read_groups(const Table& root, RelayConfig& config) {
   }
 }
 
+void read_sbc_limits(const Table& root, std::vector<control::SbcLimit>& limits) {
+  constexpr std::size_t kMaxSbcCount = 1024;
+  constexpr std::size_t kMaxNameSize = 128;
+  std::set<std::string> listed_prefixes;
+  for (const Table& table : root.get_tables("sbc_limits")) {
+    const control::SbcLimit limit{table.get_string("name", kRequired), table.get_parsed_list("prefixes", parse_network),
+                                  table.get_integer<std::uint32_t>("max_calls", 0),
+                                  table.get_integer<std::uint32_t>("max_setups_per_s", 0, {0, 1'000'000})};
+    if (table.contains("name") && (limit.name.empty() || limit.name.size() > kMaxNameSize)) {
+      table.report_error("name", fmt::format("expected 1 to {} bytes, got {:?}", kMaxNameSize, limit.name));
+    } else if (std::ranges::count(limits, limit.name, &control::SbcLimit::name) != 0) {
+      table.report_error("name", fmt::format("{:?} is listed twice", limit.name));
+    }
+    if (limit.prefixes.empty()) table.report_error("prefixes", "expected at least one prefix");
+    for (const Ipv4Prefix& prefix : limit.prefixes) {
+      if (listed_prefixes.insert(to_string(prefix)).second) continue;
+      table.report_error("prefixes", fmt::format("{} is listed twice", to_string(prefix)));
+    }
+    limits.push_back(limit);
+  }
+  if (limits.size() > kMaxSbcCount) {
+    root.report_error("sbc_limits", fmt::format("has {} entries, expected at most {}", limits.size(), kMaxSbcCount));
+  }
+}
+
 void read_ng(const Table& table, RelayConfig& config) {
   dataplane::DataplaneConfig& media = config.dataplane;
   const auto port = table.get_integer<std::uint16_t>("port", 2223, {1, 65535});
@@ -298,6 +325,7 @@ RelayConfig read_relay_config(const Table& root) {
     config.warnings.emplace_back("witnesses: a group of two voters stops if either fails; add a witness");
   }
   read_groups(root, config);
+  read_sbc_limits(root, config.control.sbc_limits);
   read_ng(root.get_table("ng"), config);
   // Polling must leave a core each to the workers, the heartbeat thread and the rest of the host.
   const bool has_spare_core = count_cores() >= config.port.queue_count + 3;

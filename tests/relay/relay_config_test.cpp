@@ -60,6 +60,20 @@ TEST_F(RelayConfigTest, EtcdTableIsIgnoredWithAWarningAndCanGoInAReload) {
   EXPECT_TRUE(check_reloadable(config, parse_example().value()));
 }
 
+TEST_F(RelayConfigTest, SbcLimitsAreCheckedAndReloadable) {
+  const std::string entry = "[[sbc_limits]]\nname = 'dialler'\nprefixes = ['203.0.113.0/28']\n";
+  const RelayConfig config = parse_example("[port]", entry + "max_calls = 5\nmax_setups_per_s = 2\n[port]").value();
+  EXPECT_THAT(config.control.sbc_limits,
+              testing::ElementsAre(control::SbcLimit{"dialler", {*parse_ipv4_prefix("203.0.113.0/28")}, 5, 2}));
+  EXPECT_TRUE(check_reloadable(parse_example().value(), config));
+  const std::string error =
+      parse_example("[port]", entry + entry + "max_calls = -1\n[[sbc_limits]]\nname = ''\n[port]").error();
+  for (const char* text : {"sbc_limits[1].name: \"dialler\" is listed twice", "sbc_limits[1].prefixes: 203.0.113.0/28",
+                           "sbc_limits[1].max_calls:", "sbc_limits[2].name:", "sbc_limits[2].prefixes:"}) {
+    EXPECT_THAT(error, HasSubstr(text));
+  }
+}
+
 TEST_F(RelayConfigTest, MisspelledPortTypeIsTheOnlyError) {
   EXPECT_THAT(parse_example("\"xdp\"", "'af_xdp'").error(), testing::MatchesRegex("[^\n]*port.type: [^\n]*af_xdp\""));
 }
