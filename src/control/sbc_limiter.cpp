@@ -10,6 +10,11 @@ constexpr Duration kBurstDuration = 1s;
 
 Duration get_setup_interval(const SbcLimit& limit) { return Duration(1s) / limit.max_setups_per_s; }
 
+// Returns the network bits of `prefix`, after a 1 that marks their number.
+std::uint64_t pack_prefix(Ipv4Prefix prefix) {
+  return (std::uint64_t{1} << 32 | to_underlying(prefix.address)) >> (32 - prefix.length);
+}
+
 }  // namespace
 
 void SbcLimiter::set_limits(const std::vector<SbcLimit>& limits, const rules::RuleTable& table) {
@@ -25,7 +30,7 @@ void SbcLimiter::set_limits(const std::vector<SbcLimit>& limits, const rules::Ru
   for (Sbc& sbc : sbcs_) {
     sbc.call_count = 0;
     for (const Ipv4Prefix& prefix : sbc.limit.prefixes) {
-      sbcs_by_prefix_[{prefix.address, prefix.length}] = &sbc;
+      sbcs_by_prefix_[pack_prefix(prefix)] = &sbc;
       prefix_lengths_.insert(prefix.length);
     }
   }
@@ -88,7 +93,7 @@ std::vector<SbcStatus> SbcLimiter::get_status() const {
 SbcLimiter::Sbc* SbcLimiter::find_sbc(Endpoint remote) {
   if (!remote.is_specified()) return nullptr;
   for (const std::uint8_t length : prefix_lengths_) {
-    const auto entry = sbcs_by_prefix_.find({clear_host_bits({remote.address, length}).address, length});
+    const auto entry = sbcs_by_prefix_.find(pack_prefix({remote.address, length}));
     if (entry != sbcs_by_prefix_.end()) return entry->second;
   }
   return nullptr;

@@ -41,7 +41,7 @@ class SbcLimiter {
   void assign_call(LegSlot first_slot, Sbc* sbc);
 
   std::vector<Sbc> sbcs_;
-  absl::flat_hash_map<std::pair<Ipv4Address, int>, Sbc*> sbcs_by_prefix_;
+  absl::flat_hash_map<std::uint64_t, Sbc*> sbcs_by_prefix_;
   absl::btree_set<std::uint8_t, std::greater<>> prefix_lengths_;
   // By first slot. It is empty without limits.
   std::vector<Sbc*> sbcs_by_call_;

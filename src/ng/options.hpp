@@ -49,6 +49,8 @@ struct Options {
   std::optional<bool> records;
   // Printable ASCII.
   std::string recording_metadata;
+  // Printable ASCII. With an SDP, it names the sender in statistics and records.
+  std::string label;
   std::optional<bool> is_avpf;
   std::optional<std::uint32_t> cost;
   std::optional<std::uint32_t> list_limit;
@@ -60,6 +62,8 @@ struct Options {
   bool keeps_single_codec = false;
   bool supports_load_limit = false;
   bool is_fatal = false;
+  // It turns "stop recording" into "pause recording".
+  bool asks_for_pause = false;
   bool is_emergency = false;
   bool shares_endpoints = false;
   // The first INVITE has no final response yet.

@@ -6,6 +6,8 @@
 #include "api/call_record.hpp"
 #include "control/call_service.hpp"
 #include "control/candidate_arbiter.hpp"
+#include "control/media_controls.hpp"
+#include "tests/records/example_call.hpp"
 #include "tests/support/engine_registration.hpp"
 
 namespace pomona::test {
@@ -15,13 +17,15 @@ namespace pomona::test {
 class TableBackend : public api::Backend, private control::Effects {
  public:
   static constexpr std::uint32_t kEngineCapacity = 500'000;
-  static constexpr dataplane::LegStatistics kStatistics{990, 170280, 10, 1.25, 950, 95, 2.5, 1000};
 
   std::function<std::string()> format_metrics = [] { return "pomona_calls 0\n"; };
+  // Of every leg.
+  dataplane::LegStatistics statistics = kExampleStatistics;
 
   explicit TableBackend(std::uint32_t address_count = 1, std::uint32_t port_count = 8192)
       : config_(make_config(address_count, port_count)) {
     calls_.set_has_standby(true);
+    calls_.set_feature_level(kFeatureLevel);
     state_.execute_command([](proto::Command& command) {
       proto::EngineRecord& engine = *command.mutable_put_engine();
       engine.set_name("engine-0");
@@ -29,6 +33,7 @@ class TableBackend : public api::Backend, private control::Effects {
       engine.set_capacity(kEngineCapacity);
       engine.set_quota(kEngineCapacity);
       engine.set_is_up(true);
+      engine.mutable_capabilities()->set_plays_media(true);
     });
     links_.activate_links(Epoch{});
     connect_engine();
@@ -76,6 +81,17 @@ class TableBackend : public api::Backend, private control::Effects {
 
   std::string collect_metrics() override { return format_metrics(); }
 
+  void add_record(const control::EndedCall& call) {
+    const std::lock_guard lock(mutex_);
+    records_[std::string(call.call.get_id())].push_back(format_example_record(complete_call(call), status_.name));
+  }
+
+  void find_records(std::string id, api::ResponseHandler handler) override {
+    const std::lock_guard lock(mutex_);
+    if (!records_.contains(id)) return handler({control::Outcome::not_found, "this relay has no record"});
+    handler({.message = fmt::format(R"({{"records":[{}]}})", fmt::join(records_[id], ","))});
+  }
+
   void request_switchover(std::optional<RelayId> successor, api::ResponseHandler handler) override {
     api::RelayStatus status = get_status();
     status.active = fmt::format("relay-{}", to_underlying(successor.value_or(RelayId{1})));
@@ -97,6 +113,39 @@ class TableBackend : public api::Backend, private control::Effects {
   void force_response(std::optional<control::Response> response) {
     const std::lock_guard lock(mutex_);
     forced_response_ = std::move(response);
+  }
+
+  void set_feature_level(FeatureLevel level) {
+    const std::lock_guard lock(mutex_);
+    calls_.set_feature_level(level);
+  }
+
+  // The engine becomes an rtpengine agent.
+  void remove_engine_capabilities() {
+    const std::lock_guard lock(mutex_);
+    proto::EngineRecord engine = state_.get_table().get_engine(EngineIndex{0}).record;
+    engine.clear_capabilities();
+    state_.put_engine(engine);
+  }
+
+  // Sends `report` from the engine of the call `id`.
+  void report_playback(const std::string& id, proto::PlaybackReport report) {
+    const std::lock_guard lock(mutex_);
+    const rules::Rule& rule = *state_.get_table().find_rule(id);
+    report.set_pin_token(to_underlying(rule.pin.token));
+    report.set_first_leg_slot(to_underlying(rule.get_first_slot()));
+    calls_.store_playback_report(report);
+  }
+
+  // Returns the payload types that the data plane accepts from the leg.
+  std::vector<int> list_unblocked_types(const std::string& id, int leg_index) {
+    const std::lock_guard lock(mutex_);
+    const auto filter = control::create_packet_filter(*state_.get_table().find_rule(id), leg_index);
+    std::vector<int> types;
+    for (int type = 0; type < 128; ++type) {
+      if (filter == nullptr || !filter->blocked_types[type]) types.push_back(type);
+    }
+    return types;
   }
 
   void remove_standby() {
@@ -203,7 +252,7 @@ class TableBackend : public api::Backend, private control::Effects {
     state_.get_transaction() = {};
     did_wait_for_drain_ = result.waits_for_drain;
     if (result.includes_statistics) {
-      for (control::LegRecord& leg : result.response.calls.front().legs) leg.statistics = kStatistics;
+      for (control::LegRecord& leg : result.response.calls.front().legs) leg.statistics = statistics;
     }
     return std::move(result.response);
   }
@@ -227,6 +276,7 @@ class TableBackend : public api::Backend, private control::Effects {
   control::CallService calls_{config_, state_, responses_, links_, tokens_, counters_};
   api::RelayStatus status_{"relay-0",     GroupId{0}, api::Role::active,      Epoch{3},
                            kFeatureLevel, "relay-0",  {"relay-2", "relay-1"}, {}};
+  std::map<std::string, std::vector<std::string>> records_;
   std::optional<control::Response> forced_response_;
   std::chrono::seconds last_idle_timeout_{};
   bool did_wait_for_drain_ = false;
