@@ -1,5 +1,7 @@
 # Answers while a merge lacks a copy
 
+**This design is deleted,** with the merge. A new active has the whole log before it answers, so no copy can be missing: see [merge-removal.md](merge-removal.md).
+
 ## The problem
 
 A merge cannot wait for a silent engine, which may be dead, so it goes on after 240 ms. It then answered requests as if its table were

@@ -1,5 +1,7 @@
 # Sharing engines among groups
 
+**The negotiation described here is deleted.** Each group has a fixed, weighted share: see [engine-shares.md](engine-shares.md). The ledger under "Safety" remains.
+
 ## Problem
 
 Eight groups share 160 engines of 7,500 units, and the busiest group has a third of a million calls. No engine may be

@@ -1,5 +1,7 @@
 # Recovering the table from the engines
 
+**This design is deleted.** Every listed voter now keeps the log in a journal, and engines store nothing: see [merge-removal.md](merge-removal.md).
+
 ## The problem
 
 An active could evict its last standby and go on alone. If it then failed, the group started with an empty table, and the first

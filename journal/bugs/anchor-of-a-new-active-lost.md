@@ -1,4 +1,6 @@
-# An anchor that only a new active has used is lost (open)
+# An anchor that only a new active has used is lost
+
+**Closed** by [the removal of the merge](../merge-removal.md), which names the test that has this fault schedule now.
 
 **Found by** the simulation.
 

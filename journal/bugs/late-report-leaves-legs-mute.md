@@ -1,5 +1,7 @@
 # Legs stayed mute after the missing engine had reported
 
+**Closed** by [the removal of the merge](../merge-removal.md), which names the test that has this fault schedule now.
+
 **Found by** an independent test of pauses. Release 0.1.0 did not have the fault.
 
 **Symptom.** The standbys paused for 100 ms, and then the active's host for 400 ms. All 12 receive-only prompt calls stayed silent, although every node had resumed.

@@ -1,4 +1,6 @@
-# A recovery removed dead engines from the status (open)
+# A recovery removed dead engines from the status
+
+**Closed** by [the removal of the merge](../merge-removal.md), which names the test that has this fault schedule now.
 
 **Found by** an independent test of the operator's tools.
 

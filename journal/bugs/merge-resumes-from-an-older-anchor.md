@@ -1,4 +1,6 @@
-# An incomplete merge resumes a stream from an older anchor (open)
+# An incomplete merge resumes a stream from an older anchor
+
+**Closed** by [the removal of the merge](../merge-removal.md), which names the test that has this fault schedule now.
 
 **Found by** the simulation, in seed 4196.
 

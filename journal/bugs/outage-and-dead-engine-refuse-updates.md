@@ -1,4 +1,6 @@
-# After 2 s without an active, one dead engine blocks all reads and updates (open)
+# After 2 s without an active, one dead engine blocks all reads and updates
+
+**Closed** by [the removal of the merge](../merge-removal.md), which names the test that has this fault schedule now.
 
 **Found by** an independent test of [the fix that causes it](stale-engine-counts-as-current.md).
 

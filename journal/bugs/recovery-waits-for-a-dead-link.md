@@ -1,4 +1,6 @@
-# A recovery keeps waiting for an engine that has already restarted (open)
+# A recovery keeps waiting for an engine that has already restarted
+
+**Closed** by [the removal of the merge](../merge-removal.md), which names the test that has this fault schedule now.
 
 **Found by** seed 297 of the simulation's `chaotic_restart`.
 

@@ -1,4 +1,6 @@
-# An engine that finishes a group's calls queries no other group (open)
+# An engine that finishes a group's calls queries no other group
+
+**Closed** by [fixed shares](../engine-shares.md): an engine connects to every group that it lists.
 
 **Found by** the simulation: seed 1929 of `chaotic_restart`, with four groups, did not settle.
 

@@ -1,5 +1,7 @@
 # A setup took the virtual port of a missing engine's silent call
 
+**Closed** by [the removal of the merge](../merge-removal.md), which names the test that has this fault schedule now.
+
 **Found by** an independent check of clients' records under faults.
 
 **Symptom.** The call was on hold, and was lost when its engine reported. A second test lost three sending calls in each of three runs, because one leg of each was between talkspurts.

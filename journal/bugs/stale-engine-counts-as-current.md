@@ -1,5 +1,7 @@
 # A host that had been cut off undid acknowledged changes
 
+**Closed** by [the removal of the merge](../merge-removal.md), which names the test that has this fault schedule now.
+
 **Found by** an independent check of clients' records under faults.
 
 **Symptom.** One host was cut off for 0.5 s, and then the other two instead. It served a deleted call and an old version. After the heal, an

@@ -1,5 +1,7 @@
 # A restarted group sent ended calls' audio to other calls
 
+**Closed** by [the removal of the merge](../merge-removal.md), which names the test that has this fault schedule now.
+
 **Found by** an independent test of the operator's procedures. A group was stopped, its SBC prefix moved to another group, and the SBC
 reused its ports there. When the first group started again, 10 of 10 new calls received the old calls' prompts.
 

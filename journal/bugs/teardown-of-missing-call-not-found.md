@@ -1,5 +1,7 @@
 # The `DELETE` of a missing engine's call got 404
 
+**Closed** by [the removal of the merge](../merge-removal.md), which names the test that has this fault schedule now.
+
 **Found by** the work on [successive merges](successive-merges.md).
 
 **Symptom.** The answer said that an acknowledged call did not exist, although this request ended it.

@@ -1,4 +1,6 @@
-# An ng change without an engine is lost if all relays fail (open)
+# An ng change without an engine is lost if all relays fail
+
+**Closed** by [the removal of the merge](../merge-removal.md), which names the test that has this fault schedule now.
 
 **Found by** an independent test of the ng protocol.
 
