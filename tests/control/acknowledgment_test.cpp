@@ -84,6 +84,19 @@ TEST_F(AcknowledgmentTest, WithoutAStandbyAChangeTakesEffectOnlyOnceTheWitnessHa
   EXPECT_TRUE(is_answered(teardown));
 }
 
+// At this level, the witnesses may be of a release that has no journal.
+TEST_F(AcknowledgmentTest, SetupIsRefusedAtOnceWhenAGroupOfLevel0HasLackedAStandbyForTheAdmissionTimeout) {
+  feature_level = {};
+  set_standbys({});
+  advance_time(300ms);
+  for (const Duration maximum_wait : {300ms, 20ms, 20ms}) {
+    const RequestId setup = submit_request(CreateCall{describe_call("c", 2000)});
+    advance_time(maximum_wait);
+    ASSERT_TRUE(is_answered(setup));
+    EXPECT_EQ(wait_for_response(setup).outcome, Outcome::no_standby);
+  }
+}
+
 TEST_F(AcknowledgmentTest, NothingIsAnsweredWithoutTheLease) {
   get_active().holds_lease = false;
   const RequestId read = submit_request(GetCall{"a"});

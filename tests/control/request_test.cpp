@@ -189,7 +189,7 @@ TEST_F(RequestTest, OnlySilentCallsThatAreNotOnHoldAreReapedAndATakeoverRestarts
   EXPECT_EQ(execute_request(GetCall{silent.id()}).outcome, Outcome::not_found);
 }
 
-TEST_F(RequestTest, SetupIsRefusedAtOnceWhenTheGroupHasLackedAStandbyForTheAdmissionTimeout) {
+TEST_F(RequestTest, SetupNeedsNoStandbyWhileTheWitnessesHaveTheLog) {
   for (const HostIndex host : cluster.list_standby_hosts()) faults.pause_host(host, 5s);
   scheduler.advance_time(300ms);
   for (const Duration maximum_wait : {300ms, 20ms, 20ms}) {
@@ -198,7 +198,7 @@ TEST_F(RequestTest, SetupIsRefusedAtOnceWhenTheGroupHasLackedAStandbyForTheAdmis
         .submit_request(CreateCall{border.describe_call(1)},
                         [&](const Response& response) { outcome = response.outcome; });
     scheduler.advance_time(maximum_wait);
-    ASSERT_EQ(outcome, Outcome::no_standby);
+    ASSERT_EQ(outcome, Outcome::ok);
   }
 }
 
