@@ -26,6 +26,8 @@ struct Topology {
   std::uint32_t virtual_port_count = 1024;
   // The relays' media.max_packet_rate.
   std::uint64_t max_packet_rate = 0;
+  // The groups exchange claims, and each takes calls of every border.
+  bool has_claims = false;
   // Streams carry DTMF and RTCP besides audio.
   bool has_mixed_media = false;
   // Engines and witnesses run on the machines of the relays, in turn.
