@@ -154,9 +154,9 @@ void add_engine_metrics(MetricList& list, const control::EngineStatus& engine) {
 }
 
 void add_sbc_metrics(MetricList& list, const control::SbcStatus& sbc) {
-  const Labels labels{{"sbc", sbc.name}};
-  list.add_gauge("pomona_sbc_calls", "Calls that count toward the SBC's max_calls", sbc.call_count, labels);
-  list.add_counter("pomona_sbc_refused_calls_total", "Setups that the SBC's limits refused", sbc.refused_call_count,
+  const Labels labels{{"name", sbc.name}};
+  list.add_gauge("pomona_sbc_limit_calls", "Calls that count toward the SBC's max_calls", sbc.call_count, labels);
+  list.add_counter("pomona_sbc_limit_refusals_total", "Setups that the SBC's limits refused", sbc.refused_call_count,
                    labels);
 }
 
