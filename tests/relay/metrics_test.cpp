@@ -16,6 +16,7 @@ using testing::HasSubstr;
 std::string format_sample() {
   MetricSources sources{.group = GroupId{3}};
   sources.failover.peers.emplace_back();
+  sources.control.sbcs.emplace_back();
   sources.failover.quorum.voters.push_back({.name = "witness-0"});
   sources.control.engines.push_back({.name = "a\"\n", .load = 7});
   sources.requests.setup_counts.front() = 2;
