@@ -80,6 +80,15 @@ a mean of 1,990 to one of 2,190.
 Three later runs gave 2,370 to 2,630 against rtpengine's 560 to 610, which is 4.2 times, at a load average of about 100. **The target of 5 is not met.** An unrecorded bridge reached only
 4.3 to 4.8 times in the same runs, so a cheaper recorder cannot meet it. A longer write interval would not help either: 1,000 calls fill a quarter of the default ring in about 250 ms.
 
+## The lab test with two crashes, on loaded cores
+
+`test_lab_checks_transcoded_and_recorded_calls_through_two_crashes` passed 24 of 24 runs with two labs on three cores, and 36 of 40 with four. In all four failures, the media latency
+rose to over 100 ms away from either fault. Three lost no packet. In one, the relay re-pinned the calls of a live engine, which lost a few. A failure can name a single stream,
+because a slow rise in latency is a gap only for a stream that sent nothing meanwhile. P1, P2, P4 and the recordings held in all four.
+
+The probable cause is CPU starvation. Below 8 cores the lab's threads and its relays have normal priority, and in samples of `schedstat` they, and not the engines, waited longest
+for a core. The sampler was delayed too, so it could not tie one failure to one thread. The test is unchanged.
+
 ## What the differential test found on it
 
 Running `test_differential.py` on this engine and on XDP showed two things, both in the relay.

@@ -57,4 +57,6 @@ The review expected 140 lines. The file has 222 with its comments, of which the 
 Once in about 20 runs of `test_first_final_response_while_all_relays_are_silent`, the script's `expect-refusal` succeeded just as the relays resumed, and a good call got port 0.
 The reply's cause was not logged, and about 1,500 further commands at such a resume, 144 of them through Kamailio, did not repeat it. By reading, there is one way: a setup that has waited out its timeout gets
 `no_capacity` while the engines are up but have not answered yet, and the read that then looks for an outage asked only whether they are up. It now asks what admission asks
-(`EngineOutageTest.EnginesThatAreUpButUnconfirmedAreAnOutageForANewCall`). An outage that ends between those two steps still looks like a full group.
+(`EngineOutageTest.EnginesThatAreUpButUnconfirmedAreAnOutageForANewCall`). An outage that ended between those two steps still looked like a full group.
+So the relay now creates the call again after a read that finds no outage, and declines only after a second refusal and a second such read
+(`SipKeys.ExpectedRefusalTellsAFullGroupFromAnOutageThatHasJustEnded`). Which of the two ways caused the one failure is unknown.

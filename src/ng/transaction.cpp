@@ -66,7 +66,8 @@ Transaction::Step Transaction::compute_next_step(const control::Response& respon
   if (response.outcome == Outcome::engine_refused) return refuse_description(response.message);
   if (phase_ == Phase::creating && command_.options.expects_refusal &&
       (response.outcome == Outcome::no_capacity || response.outcome == Outcome::no_ports)) {
-    is_group_full_ = true;
+    // An outage may end between this refusal and the next read, so only a second refusal counts.
+    if (!std::exchange(is_group_full_, true)) return repeat_read();
     return refuse_description(response.message);
   }
   // A retransmitted first offer finds the call that its original has created, and must be refused like that one.

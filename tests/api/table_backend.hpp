@@ -21,6 +21,8 @@ class TableBackend : public api::Backend, private control::Effects {
   std::function<std::string()> format_metrics = [] { return "pomona_calls 0\n"; };
   // Of every leg.
   dataplane::LegStatistics statistics = kExampleStatistics;
+  // That many of the next CreateCall requests find no capacity.
+  int refused_creation_count = 0;
 
   explicit TableBackend(std::uint32_t address_count = 1, std::uint32_t port_count = 8192)
       : config_(make_config(address_count, port_count)) {
@@ -42,6 +44,11 @@ class TableBackend : public api::Backend, private control::Effects {
 
   void submit_request(control::Request request, api::ResponseHandler handler) override {
     std::unique_lock lock(mutex_);
+    if (refused_creation_count > 0 && std::holds_alternative<control::CreateCall>(request)) {
+      --refused_creation_count;
+      lock.unlock();
+      return handler({control::Outcome::no_capacity, "the engines have no free capacity"});
+    }
     control::Response response = forced_response_ ? *forced_response_ : execute_request(request);
     if (is_holding_) return held_responses_.push_back({std::move(handler), std::move(response)});
     lock.unlock();

@@ -319,6 +319,16 @@ TEST_F(SipKeys, ExpectedRefusalFailsIfTheSdpIsAcceptableOrTheRelayUnavailable) {
   EXPECT_THAT(get_sdp(forward(response, {"expect-refusal"})), HasSubstr("too many requests"));
 }
 
+TEST_F(SipKeys, ExpectedRefusalTellsAFullGroupFromAnOutageThatHasJustEnded) {
+  const auto send_late_offer = [&](int refusal_count) {
+    call_id += 'x';
+    backend.refused_creation_count = refusal_count;
+    return get_sdp(forward(invite_.make_response(200, make_sdp(5000), "b"), {"expect-refusal"}));
+  };
+  EXPECT_THAT(send_late_offer(2), HasSubstr("m=audio 0 RTP"));
+  EXPECT_THAT(send_late_offer(1), HasSubstr("is not refused"));
+}
+
 TEST_F(Dialog, RollbackWithoutSipKeysUndoesAReofferAndNeverEndsTheCall) {
   establish_call();
   send_offer({"a", "b"}, make_sdp(4002));
