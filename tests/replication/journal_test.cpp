@@ -190,6 +190,7 @@ TEST_F(JournalTest, CompactionTakesOneChunkPerIntervalAndKeepsTheEntriesOfItsDur
   const std::size_t initial_size = get_runtime_file().size();
   const TimePoint start_time = voter->now += config.compaction_interval;
   while (get_status().compaction_count == 1) {
+    ASSERT_LT(voter->now - start_time, 1s);
     append_committed_values(1);
     voter->state.log.discard_prefix(voter->state.commit_index, 0);
     voter->journal.compact_file(voter->state, voter->now);
@@ -235,6 +236,18 @@ TEST_F(JournalTest, FollowerWithoutSpaceConfirmsNothingNewUntilThereIsSome) {
   EXPECT_EQ(voter->append_value("z", 2), 8U);
   restart_process();
   EXPECT_THAT(voter->list_values(), ElementsAre("x", "y", "z"));
+}
+
+TEST_F(JournalTest, FileDoesNotFollowALogThatUndoesItsCommittedEntries) {
+  append_committed_values(3);
+  storage.capacity = 0;
+  // As after another voter has started from its older disk copy.
+  begin_snapshot({{Epoch{1}, Incarnation{1}}, 1}, "0");
+  finish_snapshot();
+  storage.capacity = SIZE_MAX;
+  EXPECT_EQ(voter->append_value("z", 2), 0U);
+  restart_process();
+  EXPECT_EQ(get_status().load_error, "");
 }
 
 TEST_F(JournalTest, ActiveWithoutSpaceRemovesTheFileThatLacksItsEntries) {
