@@ -9,7 +9,7 @@ namespace pomona::witness {
 
 using port::check_system_call;
 
-JournalCopier::JournalCopier(std::filesystem::path path, std::function<void()> handle_sync)
+JournalCopier::JournalCopier(std::string path, std::function<void()> handle_sync)
     : path_(std::move(path)),
       temporary_path_(path_ + ".next"),
       handle_sync_(std::move(handle_sync)),

@@ -26,7 +26,7 @@ class JournalCopier {
 
   // With an empty `path`, it copies nothing and every version counts as synced. `handle_sync` is called on the thread,
   // after each sync that request_sync has asked for.
-  JournalCopier(std::filesystem::path path, std::function<void()> handle_sync);
+  JournalCopier(std::string path, std::function<void()> handle_sync);
   // Syncs the last version first.
   ~JournalCopier();
 
