@@ -1,4 +1,4 @@
-// Measures an active's time and datagrams per two-leg call, by the number of groups, without sockets or other threads.
+// Measures an active's time and datagrams per two-leg call, by the size of its fleet, without sockets or other threads.
 #include <benchmark/benchmark.h>
 
 #include <deque>
@@ -8,9 +8,11 @@
 namespace pomona::test {
 namespace {
 
+// Every run has this many, so that they compete for the caches in the same way.
+constexpr std::size_t kGroupCount = 32;
 // Per group.
-constexpr std::uint32_t kCallCount = 2'000;
-constexpr std::size_t kSetupCount = 5'000;
+constexpr std::uint32_t kCallCount = 1'000;
+constexpr std::size_t kSetupCount = 2'000;
 // Each group's share of the bursts of a national site.
 constexpr Duration kSetupInterval = 200us;
 
@@ -23,24 +25,16 @@ enum class Homes : std::uint8_t { own_group, other_groups, any_group };
 // Groups of an active and a standby, each with a constant number of calls that keep being replaced.
 class FleetChurn {
  public:
-  FleetChurn(std::size_t group_count, Homes homes) : homes_(homes) {
-    control::Config config;
-    for (std::size_t group = 0; group < group_count; ++group) {
-      config.group_prefixes.push_back({{get_sbc_network(group), 16}, static_cast<GroupId>(group)});
-      config.group_addresses[static_cast<GroupId>(group)] = get_group_address(group);
-    }
-    for (std::size_t group = 0; group < group_count; ++group) {
-      config.replication.group = static_cast<GroupId>(group);
-      config.virtual_endpoints = {.first_address = get_group_address(group), .address_count = 4};
-      groups_.emplace_back(config, now_);
-    }
-    for (const TimePoint end_time = now_ + 1s; now_ < end_time;) run_iteration();
+  // Forms fleets of `fleet_size` groups each.
+  FleetChurn(std::size_t fleet_size, Homes homes) : fleet_size_(fleet_size), homes_(homes) {
+    for (std::size_t group = 0; group < kGroupCount; ++group) groups_.emplace_back(make_config(group), now_);
+    for (const TimePoint end_time = now_ + 300ms; now_ < end_time;) run_iteration();
     run_setups(kCallCount);
   }
 
   void run_setups(std::size_t setup_count) {
     for (std::size_t count = 0; count < setup_count; ++count) {
-      for (std::size_t group = 0; group < groups_.size(); ++group) replace_call(group);
+      for (std::size_t group = 0; group < kGroupCount; ++group) replace_call(group);
       run_iteration();
     }
   }
@@ -67,10 +61,25 @@ class FleetChurn {
     std::deque<std::uint64_t> live_calls;
   };
 
+  // Returns the group that is `distance` after `group` in its fleet, in cyclic order.
+  std::size_t get_member(std::size_t group, std::size_t distance) const {
+    return group / fleet_size_ * fleet_size_ + (group + distance) % fleet_size_;
+  }
+
+  control::Config make_config(std::size_t group) const {
+    control::Config config{.replication = {.group = static_cast<GroupId>(group)},
+                           .virtual_endpoints = {.first_address = get_group_address(group), .address_count = 1}};
+    for (std::size_t distance = 0; distance < fleet_size_; ++distance) {
+      const std::size_t member = get_member(group, distance);
+      config.group_prefixes.push_back({{get_sbc_network(member), 16}, static_cast<GroupId>(member)});
+      config.group_addresses[static_cast<GroupId>(member)] = get_group_address(member);
+    }
+    return config;
+  }
+
   std::size_t draw_home(std::size_t group) {
     if (homes_ == Homes::own_group) return group;
-    if (homes_ == Homes::any_group) return generator_() % groups_.size();
-    return (group + 1 + generator_() % (groups_.size() - 1)) % groups_.size();
+    return get_member(group, homes_ == Homes::any_group ? generator_() : 1 + generator_() % (fleet_size_ - 1));
   }
 
   void replace_call(std::size_t index) {
@@ -109,6 +118,7 @@ class FleetChurn {
     }
   }
 
+  const std::size_t fleet_size_;
   const Homes homes_;
   TimePoint now_{1s};
   std::deque<Group> groups_;
@@ -116,25 +126,29 @@ class FleetChurn {
   std::mt19937 generator_{1};
 };
 
-// All groups share one core's caches here. Homes::own_group, which needs no message, shows what that costs.
 void run_fleet(benchmark::State& state, Homes homes) {
   FleetChurn churn(state.range(0), homes);
   churn.take_busy_time();
   churn.datagram_count = churn.byte_count = 0;
   while (state.KeepRunning()) churn.run_setups(kSetupCount);
-  const auto call_count = static_cast<double>(kSetupCount * state.range(0));
+  const auto call_count = static_cast<double>(kSetupCount * kGroupCount);
   state.counters["active_us_per_call"] = to_seconds(churn.take_busy_time()) * 1e6 / call_count;
   state.counters["datagrams_per_call"] = static_cast<double>(churn.datagram_count) / call_count;
   state.counters["bytes_per_call"] = static_cast<double>(churn.byte_count) / call_count;
 }
 
-void add_group_counts(benchmark::internal::Benchmark* run) {
-  run->RangeMultiplier(2)->Range(2, 32)->Iterations(1)->Unit(benchmark::kMillisecond);
+void add_fleet_sizes(benchmark::internal::Benchmark* run) {
+  run->Iterations(1)->Unit(benchmark::kMillisecond);
+  for (const int fleet_size : {2, 4, 16, 32}) run->Arg(fleet_size);
 }
 
-BENCHMARK_CAPTURE(run_fleet, own_group, Homes::own_group)->Arg(1)->Apply(add_group_counts);
-BENCHMARK_CAPTURE(run_fleet, other_groups, Homes::other_groups)->Apply(add_group_counts);
-BENCHMARK_CAPTURE(run_fleet, any_group, Homes::any_group)->Apply(add_group_counts);
+BENCHMARK_CAPTURE(run_fleet, own_group, Homes::own_group)
+    ->Arg(1)
+    ->Arg(32)
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(run_fleet, other_groups, Homes::other_groups)->Apply(add_fleet_sizes);
+BENCHMARK_CAPTURE(run_fleet, any_group, Homes::any_group)->Apply(add_fleet_sizes);
 
 }  // namespace
 }  // namespace pomona::test

@@ -12,8 +12,8 @@ a foreign address wait for a packet from its SBC, which the leg of an ended call
 
 **Cost.** Such a leg loses audio until its SBC's next RTP or RTCP packet.
 
-**Still open.** A teardown that is lost after the reload leaves a leg that sends until the idle timeout. The old group cannot tell that from
-silence, and groups have no channel to each other.
+**Replaced.** A teardown that was lost after the reload left a leg that sent until the idle timeout. [Claims](../endpoint-claims.md) end that, and mute no leg.
+The wait remains only between groups without an `address`.
 
 **Tests.** `EndpointReuseTest.CallOfAMovedSbcCanBeUpdated`, `LegOfAMovedSbcWaitsForItsNextPacket` and
-`KnownIssueLegWhoseTeardownIsLostAfterTheMoveKeepsSending`.
+`FleetTest.LegWhoseTeardownIsLostAfterTheMoveStopsSending`.

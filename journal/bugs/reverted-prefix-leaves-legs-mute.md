@@ -1,4 +1,4 @@
-# A prefix that is removed and restored leaves receive-only legs mute (open)
+# A prefix that is removed and restored leaves receive-only legs mute
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,8 +6,11 @@
 
 **Cause.** A leg on a foreign address [waits for a packet from its SBC](moved-sbc-prefix.md). Nothing else ends that wait.
 
-**Not fixed; examined but not built.** Resuming the leg when its prefix returns can reach another call: the other group may have taken the endpoint meanwhile, if this call's teardown was lost.
+**First examined, but not built.** Resuming the leg when its prefix returns can reach another call: the other group may have taken the endpoint meanwhile, if this call's teardown was lost.
 A limit on the time does not exclude that, because each relay reloads separately, and the other group may have had the prefix long before and may still have it.
 A leg also does not record why it waits, so the same step would resume the legs that a merge has stopped.
 
-**Test.** `EndpointReuseTest.KnownIssueReceiveOnlyLegStaysMuteAfterItsPrefixReturns`.
+**Fix.** With [claims](../endpoint-claims.md), another group can take the endpoint only by asking this one, so no leg waits. Nor does one wait in a single group.
+Between groups without an `address` the argument above still holds.
+
+**Tests.** `FleetTest.ReceiveOnlyLegKeepsItsAudioWhileItsPrefixMovesAndReturns` and `EndpointReuseTest.ReceiveOnlyLegKeepsItsAudioWhileItsPrefixIsMissing`.
