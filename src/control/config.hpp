@@ -11,6 +11,7 @@
 
 #include "common/cluster_secret.hpp"
 #include "common/group_prefix.hpp"
+#include "control/sbc_limit.hpp"
 
 namespace pomona::control {
 
@@ -31,11 +32,12 @@ struct Config {
   std::chrono::seconds port_quarantine = 4s;
   // The longest time that a request may be delayed or retried. 32 s is SIP's transaction timeout.
   std::chrono::seconds tombstone_lifetime = 32s;
-  // How long a new call waits for a standby, or for quota from a shared pool, before it is refused.
+  // How long a new call waits for a standby, or for an engine that may return, before it is refused.
   Duration admission_timeout = 500ms;
 
   // The packets per second that a relay can forward, as RuleTable::get_packet_rate counts them. 0: no limit.
   std::uint64_t max_packet_rate = 0;
+  std::vector<SbcLimit> sbc_limits;
 
   std::chrono::seconds idle_timeout = 60s;
   // Applies instead while a call is on hold or has a leg that is not yet signaled.

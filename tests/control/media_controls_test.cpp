@@ -27,7 +27,8 @@ class MediaControlsTest : public ScriptedGroupTest {
   void report_progress(const engine::PlaybackProgress& progress) {
     const rules::Rule& rule = get_rule("a");
     engines[get_engine_index()]->results.push_back(
-        {.address = {.pin_token = rule.pin.token, .leg_slots = {rule.get_first_slot()}}, .playback_progress = progress});
+        {.address = {.pin_token = rule.pin.token, .leg_slots = {rule.get_first_slot()}},
+         .playback_progress = progress});
     advance_time(50ms);
   }
 };

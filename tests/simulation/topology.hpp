@@ -26,8 +26,6 @@ struct Topology {
   std::uint32_t virtual_port_count = 1024;
   // The relays' media.max_packet_rate.
   std::uint64_t max_packet_rate = 0;
-  // With more groups than this, each engine chooses which to serve.
-  std::uint32_t max_served_group_count = 3;
   // The groups exchange claims, and each takes calls of every border.
   bool has_claims = false;
   // Streams carry DTMF and RTCP besides audio.
