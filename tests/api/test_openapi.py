@@ -47,6 +47,8 @@ EXCHANGES: list[tuple[str, str, str, Any, int]] = [
     ("POST /v1/switchover", "", "?to=relay-2", None, 200),
     ("POST /v1/recover", "", "", None, 409),
     ("GET /v1/groups", "", "?address=198.19.0.1", None, 200),
+    ("POST /v1/groups/{group}/gone", "1", "", None, 404),
+    ("POST /v1/groups/{group}/gone", "65536", "", None, 400),
     ("GET /v1/events", "", "", None, 200),
     ("GET /metrics", "", "", None, 200),
     ("GET /healthz", "", "", None, 200),
@@ -60,7 +62,7 @@ def check_exchange(server: dict[str, Any], operation: str, parameter: str, query
     """Sends a request, checks the response against the specification, and returns its status."""
     method, path = operation.split()
     with closing(http.client.HTTPConnection(server["url"].removeprefix("http://"), timeout=30)) as connection:
-        connection.request(method, path.format(id=parameter, name=parameter) + query,
+        connection.request(method, path.format(id=parameter, name=parameter, group=parameter) + query,
                            None if body is None else json.dumps(body),
                            {"Authorization": f"Bearer {token}", "If-Match": '"1"'})
         response = connection.getresponse()

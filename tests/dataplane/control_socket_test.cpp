@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "common/claim_datagram.hpp"
 #include "tests/dataplane/relay_harness.hpp"
 
 namespace pomona::dataplane {
@@ -39,6 +40,19 @@ TEST_F(ControlSocketTest, AcceptsOnlyAllowedSources) {
   EXPECT_EQ(datagrams[0].payload, "ping");
   EXPECT_EQ(datagrams[0].remote, kRemote);
   EXPECT_EQ(get_drop_count(DropReason::control_source_denied), 1U);
+}
+
+TEST_F(ControlSocketTest, AcceptsOnlyAuthenticatedClaimsFromAnySource) {
+  const Endpoint local{kLocal.address, kClaimPort};
+  std::string payload = "claim";
+  ClaimAuthenticator(make_config().cluster_secret).append_tag(payload);
+  receive_frame(make_udp_frame(kBorder, kClaimPort, local, to_bytes(payload + "x")));
+  receive_frame(make_udp_frame(make_host(11), kClaimPort, kLocal, to_bytes(payload)));
+  receive_frame(make_udp_frame(make_host(11), kClaimPort, local, to_bytes(payload)));
+  const auto datagrams = get_events<ControlDatagram>();
+  ASSERT_EQ(datagrams.size(), 1U);
+  EXPECT_EQ(datagrams[0].local, local);
+  EXPECT_EQ(datagrams[0].payload, payload);
 }
 
 TEST_F(ControlSocketTest, ReplacedSourcesApplyToTheNextDatagram) {

@@ -110,7 +110,7 @@ TEST_F(NodeTest, UnusedClaimStillCoversTheLegOfAnEarlierOne) {
 
 TEST_F(NodeTest, RevocationEndsAClaimWhoseGrantIsOnItsWay) {
   fleet.route_datagram = [](const ScriptedDatagram& datagram) {
-    return std::vector<GroupTime>{datagram.receiver == 1 && datagram.has_message(Message::GRANTED) ? 200ms : 0ms};
+    return std::vector<GroupTime>{datagram.sender == 0 && datagram.receiver == 1 ? 200ms : 0ms};
   };
   groups[1].start_call({"a", kEndpoint, proto::CLAIM_MODE_TAKE, 1});
   fleet.advance_time(5ms);
@@ -118,6 +118,21 @@ TEST_F(NodeTest, RevocationEndsAClaimWhoseGrantIsOnItsWay) {
   fleet.advance_time(300ms);
   EXPECT_THAT(groups[1].results["a"], HasSubstr("belongs to a newer call"));
   EXPECT_TRUE(groups[2].is_sending("b"));
+}
+
+TEST_F(NodeTest, TeardownDoesNotReleaseAClaimWhoseGrantIsOnItsWay) {
+  start_call(1, {"a", kEndpoint});
+  hold_datagrams(Message::GRANTED);
+  groups[1].start_call({"b", kEndpoint});
+  fleet.advance_time(5ms);
+  fleet.route_datagram = [](const ScriptedDatagram& datagram) {
+    return std::vector<GroupTime>(datagram.sender == 1 && datagram.has_message(Message::CLAIM) ? 0 : 1);
+  };
+  groups[1].end_call("a");
+  fleet.advance_time(kDrainInterval + 30ms);
+  EXPECT_EQ(get_claim_count(0), 2U);
+  deliver_held_datagrams();
+  EXPECT_TRUE(groups[1].is_sending("b"));
 }
 
 TEST_F(NodeTest, LowerRequestOrderTakesNeitherRtpNorRtcp) {
