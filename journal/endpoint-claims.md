@@ -60,7 +60,3 @@ Muting every group after each outage of 700 ms would close that, but would make 
 The model has neither declarations, nor a claimant that loses changes. `tests/fleet/random_order_test.cpp` runs the code with the latter, and with delays of up to 4 s. Its first run found a crash:
 a request remembered that its previous home had been unavailable. A review found that a setup could revoke one endpoint and then be refused for the other, so revocations now wait for all homes.
 The simulation found that a re-INVITE of a pending leg was refused although it changed no endpoint.
-
-## Cost
-
-COST
