@@ -8,6 +8,7 @@
 #include "ctl/call_lookup.hpp"
 #include "ctl/fleet.hpp"
 #include "ctl/readiness.hpp"
+#include "ctl/recording_export.hpp"
 #include "ctl/views.hpp"
 
 namespace pomona::ctl {
@@ -25,6 +26,7 @@ struct Options {
   std::string subject;
   std::size_t max_call_count = SIZE_MAX;
   ReadinessOptions readiness;
+  ExportOptions recording;
   bool waits = false;
   bool is_confirmed = false;
   bool covers_fleet = false;
@@ -80,6 +82,11 @@ Output list_groups(const Options& options) {
 Output show_call(const Options& options) {
   const json::value call = find_call(options.client, options.subject);
   return {call, format_call(call)};
+}
+
+Output export_call_recording(const Options& options) {
+  export_recording(find_call(options.client, options.subject), options.recording);
+  return {json::object{{"result", "ok"}}, fmt::format("Wrote {:?}.\n", options.recording.output_path.string())};
 }
 
 Output list_calls(const Options& options) {
@@ -236,6 +243,19 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
   add_action(calls, "delete", "End a call", delete_call)
       ->add_option("id", options->subject, "Call identifier")
       ->required();
+
+  CLI::App* recording =
+      add_action(ctl->add_subcommand("recordings", "Export recordings")->require_subcommand(1), "export",
+                 "Join a call's recording into one WAV file, with a channel per party", export_call_recording);
+  recording->add_option("id", options->subject, "Call identifier")->required();
+  recording->add_option("file", options->recording.output_path, "The WAV file to write")->required();
+  recording
+      ->add_option("--directory", options->recording.directories,
+                   "Where the engines' files are on this host; may be repeated")
+      ->allow_extra_args(false)
+      ->check(CLI::ExistingDirectory);
+  recording->add_flag("--allow-missing", options->recording.allows_missing_audio,
+                      "Leave silence for a part or codec that cannot be read");
 
   CLI::App* engines = ctl->add_subcommand("engines", "List, drain and resume engines")->require_subcommand(1);
   add_action(engines, "list", "List engines and their load", list_engines);

@@ -1,7 +1,9 @@
 #include <CLI/CLI.hpp>
 
 #include "engine/daemon.hpp"
+#include "native/codecs.hpp"
 #include "native/media_engine.hpp"
+#include "recording/wav_export.hpp"
 
 namespace pomona::native {
 namespace {
@@ -16,6 +18,20 @@ void run_engine(const Config& config, const std::string& config_path) {
   daemon.run_until_stopped(media_engine.get_runtime(), config.secret, engine::bind_reloader(config_path, read_config));
 }
 
+CLI::App* add_export_command(CLI::App& app, recording::ExportRequest& request) {
+  CLI::App* const command = app.add_subcommand("export-recording", "Join the parts of a recording into one WAV file");
+  command->add_option("--channels", request.channel_count, "The call's legs")
+      ->check(CLI::Range(1, 2))
+      ->capture_default_str();
+  command->add_option("--title", request.title, "Stored in the file");
+  command->add_option("--comment", request.comment, "Stored in the file");
+  command->add_flag("--allow-missing", request.allows_missing_audio,
+                    "Leave silence for a part or codec that cannot be read");
+  command->add_option("file", request.output_path, "The WAV file to write")->required();
+  command->add_option("parts", request.part_paths, "The pcap files, oldest first")->required();
+  return command;
+}
+
 int run_command(int argc, char** argv) {
   CLI::App app("Pomona's media engine: bridges, transcodes, records and plays prompts", "pomona-engine");
   app.set_version_flag("--version", "pomona-engine " POMONA_VERSION);
@@ -26,8 +42,15 @@ int run_command(int argc, char** argv) {
       app.add_subcommand("finish-recordings", "Write the packets that a killed engine had buffered");
   for (CLI::App* command : {check, finish})
     command->add_option("file,-c,--config", config_path, "Configuration file")->capture_default_str();
+  recording::ExportRequest export_request;
+  const CLI::App* const export_command = add_export_command(app, export_request);
   app.require_subcommand(0, 1);
   CLI11_PARSE(app, argc, argv);
+  if (export_command->parsed()) {
+    for (const std::string& problem : export_wav(export_request, list_codecs()))
+      fmt::print(stderr, "missing: {}\n", problem);
+    return 0;
+  }
 
   const Config config = get_value_or_throw(config::read_file(config_path, read_config));
   if (check->parsed()) {

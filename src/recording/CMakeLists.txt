@@ -1,1 +1,1 @@
-pomona_add_library(pomona_recording pomona_audio pomona_engine)
+pomona_add_library(pomona_recording pomona_audio pomona_codec pomona_engine)

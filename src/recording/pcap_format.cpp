@@ -59,13 +59,17 @@ void write_record(std::uint8_t* output, std::chrono::system_clock::time_point ti
 }
 
 bool visit_packets(Bytes file, absl::FunctionRef<void(Bytes)> visit_packet) {
+  return visit_timed_packets(file, [&](std::chrono::microseconds /*time*/, Bytes packet) { visit_packet(packet); });
+}
+
+bool visit_timed_packets(Bytes file, absl::FunctionRef<void(std::chrono::microseconds, Bytes)> visit_packet) {
   if (!to_string_view(file).starts_with(to_string_view(get_pcap_header()))) return false;
   RecordHeader header{};
   for (file = file.subspan(sizeof(FileHeader)); file.size() >= sizeof(header);
        file = file.subspan(sizeof(header) + header.captured_size)) {
     std::memcpy(&header, file.data(), sizeof(header));
     if (header.captured_size > file.size() - sizeof(header)) return false;
-    visit_packet(file.subspan(sizeof(header), header.captured_size));
+    visit_packet(header.seconds * 1s + header.microseconds * 1us, file.subspan(sizeof(header), header.captured_size));
   }
   return file.empty();
 }

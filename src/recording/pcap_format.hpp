@@ -14,6 +14,9 @@ namespace pomona::recording {
 // The destination of the announcements.
 inline constexpr std::uint16_t kSapPort = 9875;
 
+// The destination of a leg's RTP. Its RTCP goes to the next port.
+constexpr std::uint16_t get_rtp_port(std::size_t leg_index) { return 5004 + 2 * leg_index; }
+
 Bytes get_pcap_header();
 
 std::size_t get_record_size(std::size_t udp_payload_size);
@@ -23,6 +26,8 @@ void write_record(std::uint8_t* output, std::chrono::system_clock::time_point ti
 
 // Visits the IPv4 packets of a file that this host has written. Returns false if it is malformed or truncated.
 bool visit_packets(Bytes file, absl::FunctionRef<void(Bytes)> visit_packet);
+// The same, with each packet's Unix time.
+bool visit_timed_packets(Bytes file, absl::FunctionRef<void(std::chrono::microseconds, Bytes)> visit_packet);
 
 // Returns a SAP packet (RFC 2974) whose SDP declares the formats that `leg` sends to `destination`. With it, a reader
 // such as Wireshark knows the packets as RTP, and the codec of a dynamic payload type. Its s= line has the call's

@@ -7,11 +7,6 @@
 #include "recording/pcap_format.hpp"
 
 namespace pomona::recording {
-namespace {
-
-constexpr std::uint16_t get_rtp_port(std::size_t leg_index) { return 5004 + 2 * leg_index; }
-
-}  // namespace
 
 Recording::Recording(FileWriter& writer, Ipv4Address local_address, const engine::SessionDescription& description,
                      TimePoint now)

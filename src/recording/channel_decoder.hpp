@@ -1,0 +1,52 @@
+// Turns the recorded packets of one leg into continuous audio.
+#pragma once
+
+#include <map>
+
+#include "codec/codec_table.hpp"
+#include "recording/part_reader.hpp"
+
+namespace pomona::recording {
+
+// A packet's time follows from its RTP timestamp, so jitter and reordering leave no trace, and lost or omitted packets
+// leave silence. It follows from the arrival only where the source starts or changes.
+class ChannelDecoder {
+ public:
+  // Timestamps that deviate further from the arrival times have jumped.
+  static constexpr Duration kMaxDeviation = 500ms;
+
+  // The first sample is that of `start_time`, which no packet precedes. `packets` and `codecs` must outlive this.
+  ChannelDecoder(const std::vector<AudioPacket>& packets, const codec::CodecTable& codecs, int sample_rate,
+                 std::chrono::microseconds start_time);
+
+  // Fills `output` with the next samples. Returns how many of them precede the end of the audio.
+  std::size_t read_samples(std::span<std::int16_t> output);
+
+ private:
+  struct PlacedPacket {
+    // Of the run of packets whose timestamps follow one clock.
+    std::size_t run_index = 0;
+    std::int64_t sample_index = 0;
+    const AudioPacket* packet = nullptr;
+
+    auto get_order() const { return std::pair(run_index, sample_index); }
+  };
+
+  audio::Samples decode_packet(const AudioPacket& packet);
+
+  const codec::CodecTable& codecs_;
+  const int sample_rate_;
+  std::vector<PlacedPacket> packets_;
+  std::size_t next_packet_index_ = 0;
+  // Of the next output sample.
+  std::int64_t sample_index_ = 0;
+  // Decoded, and not yet read.
+  audio::Samples samples_;
+  // By name, clock rate and parameters, so a decoder keeps its state from one part to the next.
+  std::map<std::tuple<std::string_view, std::uint32_t, std::string_view>, codec::CodecResult> decoders_;
+};
+
+// Fails for a codec that `codecs` cannot decode.
+codec::CodecResult create_decoder(const codec::CodecTable& codecs, const proto::Codec& codec, int sample_rate);
+
+}  // namespace pomona::recording

@@ -1,0 +1,129 @@
+#include "recording/wav_export.hpp"
+
+#include <fmt/chrono.h>
+
+#include <deque>
+#include <fstream>
+#include <set>
+#include <sndfile.hh>
+
+#include "recording/channel_decoder.hpp"
+
+namespace pomona::recording {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Two wideband channels then stay below the format's 4 GiB.
+constexpr std::chrono::hours kMaxDuration{18};
+
+Result<std::string> read_file(const fs::path& path) {
+  std::error_code error;
+  const std::uintmax_t size = fs::file_size(path, error);
+  if (error) return make_error("{}", error.message());
+  std::string content(size, '\0');
+  if (!std::ifstream(path, std::ios::binary).read(content.data(), std::ssize(content)))
+    return make_error("it cannot be read");
+  return content;
+}
+
+// Returns an empty string if the part at `path` has no such file, which is in "tmp" until its recording ends.
+std::string read_rtpengine_metadata(const fs::path& path) {
+  const std::string name = "rtpengine-meta-" + path.stem().string();
+  const fs::path directory = path.parent_path();
+  for (const fs::path& candidate : {directory / "../tmp" / (name + ".tmp"), directory / "../metadata" / (name + ".txt"),
+                                    directory / (name + ".txt")}) {
+    if (Result<std::string> content = read_file(candidate)) return std::move(*content);
+  }
+  return "";
+}
+
+// Returns the wideband rate if every codec has it. Adds to `problems` the codecs that have no decoder.
+int select_sample_rate(const LegPackets& packets, const codec::CodecTable& codecs, std::set<std::string>& problems) {
+  std::set<const proto::Codec*> used_codecs;
+  for (const auto& leg : packets) {
+    for (const AudioPacket& packet : leg) used_codecs.insert(packet.codec.get());
+  }
+  int sample_rate = audio::kWidebandSampleRate;
+  for (const proto::Codec* codec : used_codecs) {
+    if (const codec::CodecResult decoder = create_decoder(codecs, *codec, audio::kSampleRate)) {
+      sample_rate = std::min(sample_rate, find_codec_type(codecs, *codec)->max_sample_rate);
+    } else {
+      problems.insert(fmt::format("codec {:?} at {} Hz: {}", codec->name(), codec->clock_rate(), decoder.error()));
+    }
+  }
+  return sample_rate;
+}
+
+void write_channels(std::vector<ChannelDecoder>& channels, SndfileHandle& file) {
+  audio::Samples block(file.samplerate());
+  audio::Samples frames(block.size() * channels.size());
+  for (std::size_t frame_count = block.size(); frame_count == block.size();) {
+    frame_count = 0;
+    for (std::size_t channel = 0; channel < channels.size(); ++channel) {
+      frame_count = std::max(frame_count, channels[channel].read_samples(block));
+      for (std::size_t index = 0; index < block.size(); ++index)
+        frames[index * channels.size() + channel] = block[index];
+    }
+    if (std::cmp_not_equal(file.writef(frames.data(), static_cast<sf_count_t>(frame_count)), frame_count)) {
+      throw std::runtime_error(file.strError());
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> export_wav(const ExportRequest& request, const codec::CodecTable& codecs) {
+  std::deque<std::string> contents;
+  LegPackets packets;
+  std::set<std::string> problems;
+  for (const fs::path& path : request.part_paths) {
+    const Result<> result = read_file(path).and_then([&](std::string content) {
+      return read_part(to_bytes(contents.emplace_back(std::move(content))), read_rtpengine_metadata(path), packets);
+    });
+    if (!result) problems.insert(fmt::format("part {:?}: {}", path.string(), result.error()));
+  }
+  for (auto& leg : std::span(packets).subspan(request.channel_count)) leg.clear();
+  const int sample_rate = select_sample_rate(packets, codecs, problems);
+  if (!problems.empty() && !request.allows_missing_audio) {
+    throw std::runtime_error(fmt::format("audio would be missing; pass --allow-missing to export the rest:\n  {}",
+                                         fmt::join(problems, "\n  ")));
+  }
+  auto start_time = std::chrono::microseconds::max();
+  auto end_time = std::chrono::microseconds::min();
+  for (const auto& leg : packets) {
+    for (const AudioPacket& packet : leg) {
+      start_time = std::min(start_time, packet.arrival_time);
+      end_time = std::max(end_time, packet.arrival_time);
+    }
+  }
+  if (start_time > end_time) throw std::runtime_error("the recording has no audio");
+  if (end_time - start_time > kMaxDuration) {
+    throw std::runtime_error(fmt::format("the recording spans {} s, and the limit is {} hours",
+                                         (end_time - start_time) / 1s, kMaxDuration.count()));
+  }
+
+  std::vector<ChannelDecoder> channels;
+  channels.reserve(request.channel_count);
+  for (const auto& leg : std::span(packets).first(request.channel_count))
+    channels.emplace_back(leg, codecs, sample_rate, start_time);
+  const fs::path partial_path = fmt::format("{}.partial", request.output_path.string());
+  try {
+    SndfileHandle file(partial_path.c_str(), SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16,
+                       static_cast<int>(channels.size()), sample_rate);
+    if (file.error() != 0) throw std::runtime_error(file.strError());
+    file.setString(SF_STR_TITLE, request.title.c_str());
+    file.setString(SF_STR_COMMENT, request.comment.c_str());
+    file.setString(SF_STR_DATE, fmt::format("{:%FT%T}Z", fmt::gmtime(std::time_t{start_time / 1s})).c_str());
+    write_channels(channels, file);
+    file = {};
+    fs::rename(partial_path, request.output_path);
+  } catch (const std::runtime_error& error) {
+    std::error_code ignored;
+    fs::remove(partial_path, ignored);
+    throw std::runtime_error(fmt::format("cannot write {:?}: {}", request.output_path.string(), error.what()));
+  }
+  return {problems.begin(), problems.end()};
+}
+
+}  // namespace pomona::recording

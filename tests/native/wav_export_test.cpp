@@ -1,0 +1,189 @@
+#include "recording/wav_export.hpp"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numbers>
+#include <sndfile.hh>
+
+#include "native/codecs.hpp"
+#include "recording/channel_decoder.hpp"
+#include "recording/pcap_format.hpp"
+#include "sdp/proto_conversion.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace pomona::recording {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class WavExport : public testing::Test {
+ protected:
+  WavExport() { request.output_path = directory.get_path() / "call.wav"; }
+
+  void add_datagram(Duration time, std::uint16_t port, Bytes payload) {
+    pcap.resize(pcap.size() + get_record_size(payload.size()));
+    write_record(reinterpret_cast<std::uint8_t*>(&pcap[pcap.size() - get_record_size(payload.size())]),
+                 std::chrono::system_clock::time_point(1'800'000'000s + time), {}, {{}, port}, payload);
+  }
+
+  void declare_codec(std::size_t leg_index, const sdp::CodecInfo& codec) {
+    proto::Leg leg;
+    *leg.mutable_codec() = sdp::to_proto(codec);
+    leg.set_dtmf_payload_type(101);
+    add_datagram({}, kSapPort, to_bytes(make_announcement({}, leg, {{}, get_rtp_port(leg_index)})));
+  }
+
+  void add_packet(Duration time, std::uint16_t port, const packet::RtpHeader& header,
+                  std::vector<std::uint8_t> payload) {
+    payload.insert(payload.begin(), packet::kRtpHeaderSize, 0x80);
+    packet::rewrite_rtp_header(payload.data(), header);
+    add_datagram(time, port, payload);
+  }
+
+  // Adds 20 ms of PCMU whose samples all have the code `level`. `index` is its timestamp, in packets.
+  void add_level(Duration time, std::size_t leg_index, std::uint32_t index, std::uint8_t level,
+                 std::uint32_t ssrc = 1) {
+    add_packet(time, get_rtp_port(leg_index), {.timestamp = 160 * index - 300, .ssrc = Ssrc{ssrc}},
+               std::vector<std::uint8_t>(160, 0xff - level));
+  }
+
+  void finish_part(const std::string& name) {
+    request.part_paths.push_back(
+        directory.write_file(name, std::string(to_string_view(get_pcap_header())) + std::exchange(pcap, {})));
+  }
+
+  audio::Samples read_channel(int channel) {
+    SndfileHandle file(request.output_path.c_str());
+    audio::Samples samples;
+    for (std::array<std::int16_t, 2> frame{}; file.readf(frame.data(), 1) == 1;) samples.push_back(frame.at(channel));
+    return samples;
+  }
+
+  // Returns the level of each 20 ms, with which every sample must agree. A step of G.711 near zero is 8.
+  std::vector<int> read_levels(int channel) {
+    const audio::Samples samples = read_channel(channel);
+    std::vector<int> levels;
+    for (std::size_t index = 0; index < samples.size(); ++index) {
+      if (index % 160 == 0) levels.push_back(samples[index] / 8);
+      if (samples[index] != 8 * levels.back()) levels.back() = -1;
+    }
+    return levels;
+  }
+
+  std::vector<std::string> export_parts() { return export_wav(request, codecs); }
+
+  test::TemporaryDirectory directory;
+  codec::CodecTable codecs = native::list_codecs();
+  ExportRequest request;
+  std::string pcap;
+};
+
+TEST_F(WavExport, PlacesEachLegsPacketsByTimestampAcrossParts) {
+  for (const std::size_t leg_index : {0, 1}) declare_codec(leg_index, sdp::kCodecs[0]);
+  add_level(0ms, 0, 0, 1);
+  add_level(41ms, 0, 2, 3);
+  add_level(43ms, 0, 1, 2);
+  add_level(40ms, 1, 900, 9);
+  add_packet(60ms, get_rtp_port(0), {.payload_type = 101, .ssrc = Ssrc{7}}, {1, 2, 3, 4});
+  add_packet(60ms, get_rtp_port(0), {.payload_type = 20}, {1, 2, 3, 4});
+  // A crash has cut this one.
+  add_level(60ms, 0, 3, 4);
+  pcap.resize(pcap.size() - 5);
+  finish_part("1.pcap");
+  for (const std::size_t leg_index : {0, 1}) declare_codec(leg_index, sdp::kCodecs[0]);
+  add_level(150ms, 0, 2, 3);
+  add_level(151ms, 0, 5, 6);
+  // Another source, and then a jump of its timestamps.
+  add_level(100ms, 1, 900, 10, 2);
+  add_level(140ms, 1, 5000, 11, 2);
+  finish_part("2.pcap");
+  request.title = "a@b";
+  request.comment = "agent=7";
+  EXPECT_THAT(export_parts(), ElementsAre());
+  EXPECT_THAT(read_levels(0), ElementsAre(1, 2, 3, 0, 0, 6, 0, 0));
+  EXPECT_THAT(read_levels(1), ElementsAre(0, 0, 9, 0, 0, 10, 0, 11));
+  SndfileHandle file(request.output_path.c_str());
+  EXPECT_STREQ(file.getString(SF_STR_TITLE), "a@b");
+  EXPECT_STREQ(file.getString(SF_STR_COMMENT), "agent=7");
+  EXPECT_STREQ(file.getString(SF_STR_DATE), "2027-01-15T08:00:00Z");
+}
+
+TEST_F(WavExport, KeepsAllOfABurstAndTheLengthOfAPause) {
+  request.channel_count = 1;
+  declare_codec(0, sdp::kCodecs[0]);
+  for (std::uint32_t index = 0; index < 60; ++index) add_level(0ms, 0, index, 1 + index % 10);
+  add_level(3s, 0, 150, 12);
+  finish_part("1.pcap");
+  export_parts();
+  std::vector<int> expected(151);
+  for (int index = 0; index < 60; ++index) expected[index] = 1 + index % 10;
+  expected.back() = 12;
+  EXPECT_EQ(read_levels(0), expected);
+}
+
+TEST_F(WavExport, DecodesEveryCodecOfTheEngineAtItsRate) {
+  for (const codec::CodecType& type : codecs) {
+    const sdp::CodecInfo info{type.name, 96, type.clock_rate};
+    const auto encoder = create_decoder(codecs, sdp::to_proto(info), type.max_sample_rate).value();
+    declare_codec(1, info);
+    audio::Samples samples(type.max_sample_rate / 50);
+    for (std::uint32_t index = 0; index < 50; ++index) {
+      for (std::size_t offset = 0; offset < samples.size(); ++offset) {
+        samples[offset] =
+            static_cast<std::int16_t>(8000 * std::sin(2 * std::numbers::pi * 400 * offset / type.max_sample_rate));
+      }
+      add_packet(index * 20ms, get_rtp_port(1), {.payload_type = 96, .timestamp = index * type.clock_rate / 50},
+                 encoder->encode_samples(samples));
+    }
+    request.part_paths.clear();
+    finish_part("1.pcap");
+    export_parts();
+    const audio::Samples output = read_channel(1);
+    ASSERT_EQ(std::ssize(output), type.max_sample_rate) << type.name;
+    int period_count = 0;
+    for (std::size_t index = output.size() / 2; index < output.size(); ++index)
+      period_count += output[index - 1] < 2000 && output[index] >= 2000 ? 1 : 0;
+    EXPECT_NEAR(period_count, 200, 2) << type.name;
+  }
+}
+
+TEST_F(WavExport, TakesTheLegsAndFormatsOfRtpengineFromItsMetadata) {
+  std::filesystem::create_directory(directory.get_path() / "pcaps");
+  add_packet(0ms, 11410, {.payload_type = 0}, std::vector<std::uint8_t>(160, 0xff - 2));
+  add_packet(0ms, 11420, {.payload_type = 35}, std::vector<std::uint8_t>(160, 0xff - 1));
+  finish_part("pcaps/a.1-2.pcap");
+  EXPECT_THAT([&] { export_parts(); }, ThrowsMessage<std::runtime_error>(HasSubstr("metadata file is missing")));
+  std::filesystem::create_directory(directory.get_path() / "metadata");
+  directory.write_file("metadata/rtpengine-meta-a.1-2.txt",
+                       "Label: m=audio 11410\r\na=rtpmap:35 PCMU/8000\r\n\nSDP mode: offer\nm=audio 11410 RTP/AVP 0\r\n"
+                       "SDP mode: answer\nm=audio 11420 RTP/AVP 0\r\ncall start time: 2027\n\nm=audio 11410\n");
+  export_parts();
+  EXPECT_THAT(read_levels(0), ElementsAre(1));
+  EXPECT_THAT(read_levels(1), ElementsAre(2));
+}
+
+TEST_F(WavExport, OmitsAudioOnlyIfAllowed) {
+  declare_codec(0, sdp::kCodecs[0]);
+  declare_codec(1, {"EVS", 0, 16000});
+  for (const std::size_t leg_index : {0, 1}) add_level(0ms, leg_index, 0, 1);
+  finish_part("1.pcap");
+  request.part_paths.push_back(directory.write_file("2.pcap", "text"));
+  request.part_paths.push_back(directory.get_path() / "3.pcap");
+  EXPECT_THAT([&] { export_parts(); }, ThrowsMessage<std::runtime_error>(HasSubstr("--allow-missing")));
+  EXPECT_FALSE(exists(request.output_path));
+  request.allows_missing_audio = true;
+  EXPECT_THAT(export_parts(),
+              ElementsAre(HasSubstr("\"EVS\""), HasSubstr("not a pcap file"), HasSubstr("No such file")));
+  EXPECT_THAT(read_levels(0), ElementsAre(1));
+
+  declare_codec(0, sdp::kCodecs[0]);
+  add_level(19h, 0, 0, 1);
+  finish_part("4.pcap");
+  EXPECT_THAT([&] { export_parts(); }, ThrowsMessage<std::runtime_error>(HasSubstr("limit is 18 hours")));
+}
+
+}  // namespace
+}  // namespace pomona::recording
