@@ -1,11 +1,9 @@
 """One relay alone keeps every acknowledged change, and grows to three while it carries calls."""
 
-import contextlib
 import signal
-import subprocess
 
 from echo_client import EchoClient, count_violations, get_worst_gap_ms, list_violations
-from namespace_cluster import poll_until
+from namespace_cluster import fill_directory, poll_until
 from namespace_groups import Scenario
 
 
@@ -15,8 +13,7 @@ class SingleHostScenario(Scenario):
     has_peers = False
 
     def start_nodes(self):
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", self.make_state_directory(0)], check=True)
-        self.callback(subprocess.run, ["umount", self.make_state_directory(0)], check=True)
+        self.limit_directory(self.make_state_directory(0))
         super().start_nodes()
         self.relay_count = 1
 
@@ -76,11 +73,9 @@ def test_power_loss_right_after_a_response_loses_no_change():
 
 def test_full_disk_refuses_setups_and_delays_no_audio():
     with SingleHostScenario() as cluster:
-        filler_path = cluster.make_state_directory(0) / "filler"
         with EchoClient(cluster, slot_count=5) as client:
             assert client.create_calls() == 0
-            with contextlib.suppress(OSError):
-                filler_path.write_bytes(bytes(2 << 20))
+            filler_path = fill_directory(cluster.make_state_directory(0))
             call_ids = []
             # The last page of the disk copy has room for a few more.
             for number in range(100):
@@ -89,12 +84,12 @@ def test_full_disk_refuses_setups_and_delays_no_audio():
                 if status != 200:
                     break
                 call_ids.append(number)
-            assert status == 503 and "No space left" in str(body), body
-            assert "No space left" in cluster.get_status(0)["disk_error"]
+            assert status == 503 and "cannot write" in str(body), body
+            assert "cannot write" in cluster.get_status(0)["disk_error"]
             filler_path.unlink()
             assert poll_until(lambda: not cluster.get_status(0)["disk_error"], 5)
             call_ids += cluster.create_calls("later", 31000, 1)
         gaps = client.list_gaps(client.read_streams())
-        assert get_worst_gap_ms(gaps, client.start_time, client.end_time) < 300
+        assert get_worst_gap_ms(gaps, client.start_time, client.end_time) < 100
         cluster.cut_power()
         assert cluster.count_existing_calls(call_ids) == len(call_ids)
