@@ -27,6 +27,6 @@ A relay that has inherited counts has no sequence number to compare with, so the
 Only the SBC knows it. Its report block has the cumulative loss, and the highest sequence number, whose cycles count from the SBC's own first packet. The relay uses the low 16 bits
 and its own extended number to get the packets expected. Dividing by the packets sent would be wrong for loss before the relay, which the SBC counts and the relay never sent.
 The same test showed that a new active ignored reports until it had sent a packet; the initial sequence number is committed, so it need not.
-The report is not replicated, because the next one replaces it whole.
+At first the report was not replicated, because the next one replaces it whole. But a call may end before that, so it now travels with the leg's [quality](call-records.md).
 
 **Tests.** `PositionExchangeTest` (the four on totals), `ForwardingTest.KeepsWhatTheSbcReportsOfTheRtpToIt`, `test_statistics_survive_a_switchover_and_a_takeover`.

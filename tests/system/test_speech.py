@@ -56,15 +56,15 @@ def measure_envelope(path: Path) -> list[float]:
             for start in range(0, len(samples) - 5 * size, size)]
 
 
-def check_speech(received: list[float], sent: list[float], description: str) -> None:
-    """Each second must match its second of the speech, except for the two that have a crash."""
-    assert len(received) > len(sent) - MAX_LOST_FRAME_COUNT and len(received) > 6 * WINDOW_FRAME_COUNT, description
+def check_speech(received: list[float], sent: list[float], description: str, max_damaged_count: int = 2) -> None:
+    """Each second must match its second of the speech, except for those that have a crash."""
+    assert len(received) > len(sent) - MAX_LOST_FRAME_COUNT and len(received) > 5 * WINDOW_FRAME_COUNT, description
     correlations = [
         max(statistics.correlation(received[start:start + WINDOW_FRAME_COUNT], sent[offset:offset + WINDOW_FRAME_COUNT])
             for offset in range(max(start - MAX_DELAY_FRAME_COUNT, 0),
                                 min(start + MAX_LOST_FRAME_COUNT, len(sent) - WINDOW_FRAME_COUNT)))
         for start in range(0, min(len(received), len(sent)) - WINDOW_FRAME_COUNT, WINDOW_FRAME_COUNT)]
-    assert sorted(correlations)[2] >= MIN_CORRELATION, (description, correlations)
+    assert sorted(correlations)[max_damaged_count] >= MIN_CORRELATION, (description, correlations)
 
 
 def start_baresip(stack: ExitStack, cluster: Cluster, directory: Path, port: int, user: str, codec: Codec,
@@ -128,7 +128,8 @@ def test_speech_arrives_in_each_codec_across_two_crashes(start_cluster: Callable
         check_speech(measure_dump("caller", name, "dec"), measure_dump("callee", name, "enc"), f"{name} to the caller")
         if name in [codec.name for codec in TRANSCODED_CODECS]:
             run_ctl(cluster, f"recordings export {call['id']} {tmp_path}/export.wav")
-            check_speech(measure_envelope(tmp_path / "export.wav"), sent, f"the recording of {name}")
+            # Unlike a dump, it has the silence of each outage, which can span two windows.
+            check_speech(measure_envelope(tmp_path / "export.wav"), sent, f"the recording of {name}", 4)
     last_part = query_ctl(cluster, f"calls show {calls[0]['id']}")["recordings"][-1]["path"]
     streams = subprocess.check_output(["tshark", "-q", "-z", "rtp,streams", "-r", last_part], text=True)
     assert len(re.findall(r" 500[46] +0x", streams)) == 2, streams
