@@ -35,7 +35,7 @@ class Effects {
   virtual void report_higher_epoch(Epoch /*epoch*/) {}
   virtual void report_event(Event event) = 0;
   // Called on standbys too.
-  virtual void report_call_end(EndedCall /*call*/) {}
+  virtual void report_call_end(EndedCall /*call*/) {}  // NOLINT(performance-unnecessary-value-param)
 };
 
 }  // namespace pomona::control

@@ -50,6 +50,7 @@ class RecordFiles : public testing::Test {
 TEST_F(RecordFiles, FindsTheNewestRecordsOfAnIdentifierInAllSegments) {
   EXPECT_THAT(find_numbers("a"), IsEmpty());
   std::vector<Record> records;
+  records.reserve(400);
   for (int number = 0; number < 400; ++number)
     records.push_back(make_record(number % 150 == 0 ? "../\"a\\" : "b", number));
   append_all(records);
@@ -63,6 +64,7 @@ TEST_F(RecordFiles, RemovesOnlyItsOldestSegmentsToKeepTheLimit) {
   const fs::path other_path = directory.write_file("records/calls-0000000001.jsonl.gz", "");
   for (int batch = 0; batch < 30; ++batch) {
     std::vector<Record> records;
+    records.reserve(100);
     for (int index = 0; index < 100; ++index) records.push_back(make_record(std::to_string(100 * batch + index)));
     append_all(records);
     std::uint64_t size = 0;
