@@ -29,6 +29,8 @@ They go after each RTCP packet and every 5 s, which adds about 7%.
 **Wrong guess:** that the sweep could sample jitter whenever the leg had been active. RTCP counts as activity, so a held call repeated its last sample. The meter now compares packet counts.
 A tester's report with a jitter of 2^32 - 1 gave the call a MOS of 1, and would have dominated its SBC's metric; values above 3 s are now ignored.
 
+The ratings made ng's statistics reply longer than one packet, which the simulation noticed first. The commands that a SIP response waits for now omit them.
+
 ## Cost
 
 Measured on a shared 32-vCPU guest that was compiling, over the segment's shared memory. **No run had a steal time below 1%** (1.7 to 8%), so the totals only show that the cost is within the noise.

@@ -27,8 +27,8 @@ Reply make_unknown_delete_reply(const Command& command);
 // `description` that it declines. Does nothing if `reply` reports a failure.
 void add_warnings(const Options& options, const sdp::Description& description, Reply& reply);
 
-// Answers query and delete. It is in statistics_reply.cpp.
-Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record);
+// Answers query and delete. With the ratings in "SSRC", it takes two IP fragments. It is in statistics_reply.cpp.
+Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record, bool has_ratings = true);
 
 // Lists as many of `calls` as fit in a datagram.
 Reply make_list_reply(const std::vector<control::CallRecord>& calls);

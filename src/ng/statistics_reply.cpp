@@ -97,7 +97,7 @@ void set_media(json::value& target, const proto::Leg& leg, const control::LegRec
 
 }  // namespace
 
-Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record) {
+Reply make_statistics_reply(const CallSession& session, const control::CallRecord& record, bool has_ratings) {
   const Duration creation_time = session.get_creation_time();
   Reply reply(json::make_shared_resource<json::monotonic_resource>(kReplySize));
   reply = {{"result", "ok"},
@@ -117,7 +117,7 @@ Reply make_statistics_reply(const CallSession& session, const control::CallRecor
     rtp.error_count += statistics.lost_packet_count;
     rtcp.packet_count += statistics.quality.rtcp_packet_count;
     rtcp.byte_count += statistics.quality.rtcp_byte_count;
-    add_ratings(session, record, index, reply.at("SSRC").get_object());
+    if (has_ratings) add_ratings(session, record, index, reply.at("SSRC").get_object());
     if (dialog == nullptr || dialog->parties(index).tag().empty()) continue;
     json::value& party = reply.at("tags").get_object()[dialog->parties(index).tag()];
     party = {{"tag", dialog->parties(index).tag()},

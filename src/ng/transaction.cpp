@@ -157,7 +157,8 @@ Transaction::Step Transaction::execute_report(CallSession&& session, const contr
   } else if (is_delete && result->effect == CommandResult::Effect::none) {
     return make_unknown_delete_reply(command_);
   } else {
-    reply_ = statistics ? std::move(*statistics) : make_statistics_reply(session, record);
+    // A SIP response waits for this reply, which therefore must not depend on the delivery of fragments.
+    reply_ = statistics ? std::move(*statistics) : make_statistics_reply(session, record, /*has_ratings=*/false);
     if (!result->warning.empty()) reply_->get_object()["warning"] = result->warning;
   }
   if (!result || result->effect == CommandResult::Effect::none) return std::move(*reply_);

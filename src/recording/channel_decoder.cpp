@@ -42,6 +42,7 @@ std::size_t ChannelDecoder::read_samples(std::span<std::int16_t> output) {
       std::copy_n(samples_.begin(), step, &output[count]);
       samples_.erase(samples_.begin(), samples_.begin() + step);
     } else if (const PlacedPacket& next = packets_[next_packet_index_]; next.sample_index > sample_index_) {
+      if (next.sample_index - sample_index_ > kMaxDecoderGap * sample_rate_ / 1s) decoders_.clear();
       step = std::min<std::size_t>(next.sample_index - sample_index_, output.size() - count);
     } else {
       // A packet that overlaps the previous one follows it, so no audio is lost.

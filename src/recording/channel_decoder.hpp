@@ -14,6 +14,8 @@ class ChannelDecoder {
  public:
   // Timestamps that deviate further from the arrival times have jumped.
   static constexpr Duration kMaxDeviation = 500ms;
+  // After a longer gap, which exceeds that of Opus's silence suppression, the decoders start anew.
+  static constexpr Duration kMaxDecoderGap = 500ms;
 
   // The first sample is that of `start_time`, which no packet precedes. `packets` and `codecs` must outlive this.
   ChannelDecoder(const std::vector<AudioPacket>& packets, const codec::CodecTable& codecs, int sample_rate,

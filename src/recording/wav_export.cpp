@@ -55,6 +55,14 @@ int select_sample_rate(const LegPackets& packets, const codec::CodecTable& codec
   return sample_rate;
 }
 
+// A mistyped name must not destroy a recording.
+void check_output_path(const fs::path& path) {
+  if (!fs::exists(path) || (fs::is_regular_file(path) && fs::is_empty(path))) return;
+  if (!fs::is_regular_file(path) || (SndfileHandle(path.c_str()).format() & SF_FORMAT_TYPEMASK) != SF_FORMAT_WAV) {
+    throw std::runtime_error(fmt::format("{:?} exists, and is not a WAV file", path.string()));
+  }
+}
+
 void write_channels(std::vector<ChannelDecoder>& channels, SndfileHandle& file) {
   audio::Samples block(file.samplerate());
   audio::Samples frames(block.size() * channels.size());
@@ -74,6 +82,7 @@ void write_channels(std::vector<ChannelDecoder>& channels, SndfileHandle& file) 
 }  // namespace
 
 std::vector<std::string> export_wav(const ExportRequest& request, const codec::CodecTable& codecs) {
+  check_output_path(request.output_path);
   std::deque<std::string> contents;
   LegPackets packets;
   std::set<std::string> problems;

@@ -165,6 +165,31 @@ TEST_F(WavExport, TakesTheLegsAndFormatsOfRtpengineFromItsMetadata) {
   EXPECT_THAT(read_levels(1), ElementsAre(2));
 }
 
+TEST_F(WavExport, DecodesWithoutTheStateFromBeforeAPause) {
+  declare_codec(0, sdp::kCodecs[2]);
+  for (const std::uint32_t second : {0, 1}) {
+    add_packet(second * 1s, get_rtp_port(0), {.payload_type = 9, .timestamp = 8000 * second},
+               std::vector<std::uint8_t>(160, 0x84));
+  }
+  finish_part("1.pcap");
+  export_parts();
+  const audio::Samples samples = read_channel(0);
+  ASSERT_EQ(samples.size(), 16320U);
+  EXPECT_TRUE(std::equal(samples.begin() + 16000, samples.end(), samples.begin()));
+}
+
+TEST_F(WavExport, ReplacesOnlyAWavFile) {
+  declare_codec(0, sdp::kCodecs[0]);
+  add_level(0ms, 0, 0, 1);
+  finish_part("1.pcap");
+  export_parts();
+  export_parts();
+  for (const std::filesystem::path& path : {request.part_paths[0], directory.get_path()}) {
+    request.output_path = path;
+    EXPECT_THAT([&] { export_parts(); }, ThrowsMessage<std::runtime_error>(HasSubstr("is not a WAV file")));
+  }
+}
+
 TEST_F(WavExport, OmitsAudioOnlyIfAllowed) {
   declare_codec(0, sdp::kCodecs[0]);
   declare_codec(1, {"EVS", 0, 16000});

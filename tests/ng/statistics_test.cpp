@@ -48,6 +48,16 @@ TEST_F(Statistics, RateTheRelaysReceptionWithoutRtcpAndNothingWithoutMedia) {
   EXPECT_EQ(send_command("query").at("SSRC"), json::object());
 }
 
+TEST_F(Statistics, NeedNoFragmentsWhereACallDependsOnTheReply) {
+  constexpr std::size_t kMaxUnfragmentedSize = 1248;
+  const std::string query = encode_command("query", {"a", "b"}, "", {{"flags", "final"}});
+  EXPECT_THAT(send_datagram(query),
+              testing::AllOf(HasSubstr("totals"), testing::SizeIs(testing::Lt(kMaxUnfragmentedSize))));
+  const std::string deletion = encode_command("delete", {});
+  EXPECT_THAT(send_datagram(deletion), HasSubstr("average MOS"));
+  EXPECT_THAT(send_datagram(deletion), testing::SizeIs(testing::Lt(kMaxUnfragmentedSize)));
+}
+
 TEST_F(Statistics, FitKamailiosBuffers) {
   backend.statistics.quality.worst_report.jitter_ms = 5e8;
   EXPECT_EQ(find_ratings(send_command("query"), "a").at_pointer("/lowest MOS/jitter"), 9'999'999);
