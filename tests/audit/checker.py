@@ -21,9 +21,10 @@ from verdict import Verdict, Violation
 REQUIRED_CHECKS = ("P1 call exists", "P2 payload is the peer's", "P3 gap", "P3 prompt keeps its offset",
                    "P4 RTCP identity", "P4 digit is heard once", "P4 digit is complete", "P5 no older epoch",
                    "P6 acknowledged load")
-# What a call may show after a power loss has undone its last change. It still gets only its own audio.
-LOSS_EFFECTS = ("P1 call exists", "P1 ended call stays absent", "P1 rule is as acknowledged",
-                "P1 ng dialog is the same", "P3 gap")
+# The checks that a call may fail after a power loss has undone an operation. It still gets only its own audio.
+LOSS_EFFECTS = {"create": ("P1 call exists", "P1 rule is as acknowledged", "P1 ng dialog is the same", "P3 gap"),
+                "update": ("P1 rule is as acknowledged", "P3 gap"),
+                "delete": ("P1 ended call stays absent",)}
 
 
 def judge_record(record: Record) -> Verdict:
@@ -33,9 +34,10 @@ def judge_record(record: Record) -> Verdict:
         RuleChecker(call, verdict).check_rule()
         for leg in call.legs:
             LegChecker(history, faults, call, leg, verdict).check_leg()
-        loss_time = call.find_loss_time(faults)
-        verdict.violations[first_index:] = [violation for violation in verdict.violations[first_index:]
-                                            if violation.time < loss_time or violation.check not in LOSS_EFFECTS]
+        for change in call.list_unsynced_changes(faults):
+            verdict.violations[first_index:] = [
+                violation for violation in verdict.violations[first_index:]
+                if violation.time < change.end_time or violation.check not in LOSS_EFFECTS.get(change.operation, ())]
     for datagram in history.unattributed_datagrams:
         verdict.judge_item("P2 endpoint belongs to the call", history.is_from_unnamed_leg(datagram), datagram.time,
                            "packet on port {} from {}, which no response named", datagram.port, datagram.peer)

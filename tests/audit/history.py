@@ -65,12 +65,10 @@ class CallHistory:
         engines = {report.engine for report in reports[first_index:]}
         return not (fault.engines and engines and engines.isdisjoint(fault.engines))
 
-    def find_loss_time(self, faults: list[Fault]) -> float:
-        """Returns when a power loss may first have undone one of the call's changes, or infinity."""
-        return min((fault.start_time for fault in faults if fault.is_power_loss for change in self.exchanges
-                    if change.operation != "get" and change.outcome != "unanswered"
-                    and -MAX_LOST_DURATION_S <= change.end_time - fault.start_time <= MAX_LOST_DURATION_S),
-                   default=math.inf)
+    def list_unsynced_changes(self, faults: list[Fault]) -> list[Exchange]:
+        """Returns the acknowledged changes that a power loss may have undone."""
+        return [change for fault in faults if fault.is_power_loss for change in self.exchanges
+                if change.outcome == "ok" and abs(change.end_time - fault.start_time) <= MAX_LOST_DURATION_S]
 
     def list_audio_intervals(self) -> list[tuple[float, float]]:
         changes = [exchange for exchange in self.exchanges if exchange.operation != "get"]

@@ -120,6 +120,12 @@ def test_only_a_power_loss_excuses_the_loss_of_a_recent_setup(is_power_loss: boo
     assert (EXISTS not in list_failed_checks("http", items)) == is_excused
 
 
+def test_lost_update_excuses_no_loss_of_its_call() -> None:
+    items: list[Item] = [replace(OUTAGE, is_power_loss=True, start_time=1.6), SETUP, make_exchange(1, "update"),
+                         make_exchange(20, "get", "not_found")]
+    assert EXISTS in list_failed_checks("http", items)
+
+
 @pytest.mark.parametrize("next_time, is_excused", [(30, True), (10.1, False)])
 def test_audio_resumes_after_a_power_loss_once_the_leg_sends(next_time: float, is_excused: bool) -> None:
     items: list[Item] = [replace(OUTAGE, is_power_loss=True), make_exchange(0, "create", expects_audio=True),
