@@ -87,6 +87,9 @@ Dataplane::Dataplane(DataplaneConfig config, port::Port& port, std::function<Tim
   for (std::size_t index = 0; index < port.get_queue_count(); ++index) {
     prefault_queue(shared.channels[index].commands);
     prefault_queue(shared.channels[index].events);
+    for (auto& batches = shared.channels[index].direct_batches; batches.size() < port.get_queue_count();) {
+      batches.emplace_back(WorkerChannel::kDirectBatchCapacity);
+    }
     shared.channels[index].progress_time = shared.read_clock();
     state_->workers.push_back(std::make_unique<Worker>(shared, index));
     state_->links.emplace_back(shared.channels[index], port.get_queue(index));

@@ -11,6 +11,9 @@
 
 namespace pomona::dataplane {
 
+// The `engine` of the flows of a direct call. It is no index of any table.
+inline constexpr EngineIndex kNoEngine{kMaxEngineCount};
+
 // All that an RTP packet from the SBC touches.
 struct InboundFlow {
   PinToken pin_token = PinToken::none;
@@ -19,12 +22,15 @@ struct InboundFlow {
   std::uint32_t clock_rate = 0;
   std::uint16_t remote_port = 0;
   EngineIndex engine{};
-  std::uint16_t engine_port = 0;
-  std::uint8_t leg_index = 0;
-  // Of the latest audio packet; at first, a value that no packet has.
-  std::uint8_t payload_type = UINT8_MAX;
+  // Its tunnel port receives the packets: SetLeg::first_slot at the engine, or the peer leg.
+  LegSlot target_slot{};
   // The latest epoch in which a packet came straight from the SBC, not through the previous active.
   Epoch confirmed_epoch{};
+  // Of the latest audio packet; at first, a value that no packet has.
+  std::uint8_t payload_type = UINT8_MAX;
+  std::uint8_t leg_index : 1 = 0;
+  // The peer leg has other numbers for some payload types; see LegManager::map_payload_type().
+  bool maps_payload_types : 1 = false;
   // Set by each packet and cleared by Leg::record_activity().
   bool has_received = false;
   // See SetLeg::awaits_source. The next packet clears it.
@@ -77,6 +83,7 @@ struct alignas(kCacheLineSize) Leg {
 
   // Returns false if `payload_type`, from the SBC, is that of an event.
   bool select_audio_type(std::uint8_t payload_type);
+  bool is_direct() const { return inbound.engine == kNoEngine; }
   bool has_confirmed_source() const { return needs_source_report && !inbound.awaits_source; }
   void record_activity(TimePoint now) {
     if (!std::exchange(inbound.has_received, false)) return;
@@ -103,6 +110,9 @@ class LegLender {
   virtual void prefetch_leg(const Leg& leg) const = 0;
   // For a reclaimed leg. Returns whether the kernel has forwarded a later packet than one that the worker still has.
   virtual bool has_overtaken_frames(const Leg& leg, port::Direction direction) const = 0;
+  // Keeps the kernel's packets to the leg in `slot`, of any worker, behind a frame of the DirectQueue. Returns false if
+  // too many frames wait for that leg.
+  virtual bool add_pending_frame(LegSlot slot) = 0;
 };
 
 // Slots are allocated first-in first-out, so in time all are used. Legs are therefore stored densely, behind an index
@@ -151,6 +161,8 @@ class FlowTable {
   bool has_overtaken_frames(const Leg& leg, port::Direction direction) const {
     return lender_ != nullptr && lender_->has_overtaken_frames(leg, direction);
   }
+
+  bool add_pending_frame(LegSlot slot) const { return lender_ == nullptr || lender_->add_pending_frame(slot); }
 
   void prefetch_kernel_copy(const Leg& leg) const {
     if (lender_ != nullptr && leg.slot) lender_->prefetch_leg(leg);

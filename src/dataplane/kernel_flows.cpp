@@ -99,12 +99,18 @@ void KernelFlows::finish_poll(const PollResult& result) {
 
 void KernelFlows::release_frames(const PollResult& result) {
   const std::uint64_t received_count = forwarder_.get_received_count(context_.worker_index);
-  if (!result.has_unhandled_frames && (checkpoints_.empty() || checkpoints_.back().received_count != received_count)) {
-    checkpoints_.push_back({received_count, result.appended_frame_count});
+  const std::uint64_t direct_count = released_direct_count_ + direct_slots_.size();
+  if (!result.has_unhandled_frames && (checkpoints_.empty() || checkpoints_.back().received_count != received_count ||
+                                       checkpoints_.back().direct_count != direct_count)) {
+    checkpoints_.push_back({received_count, direct_count, result.appended_frame_count});
   }
   while (!checkpoints_.empty() &&
          checkpoints_.front().appended_count + result.waiting_frame_count <= result.appended_frame_count) {
     forwarder_.release_frames(context_.worker_index, checkpoints_.front().received_count);
+    for (; released_direct_count_ < checkpoints_.front().direct_count; ++released_direct_count_) {
+      port::release_pending_frame(entries_[to_underlying(direct_slots_.front())], port::Direction::to_remote);
+      direct_slots_.pop_front();
+    }
     checkpoints_.pop_front();
   }
 }
@@ -127,6 +133,13 @@ void KernelFlows::prefetch_leg(const Leg& leg) const {
 
 bool KernelFlows::has_overtaken_frames(const Leg& leg, port::Direction direction) const {
   return port::has_overtaken_frames(std::atomic_ref(entries_[to_underlying(*leg.slot)].ownership), direction);
+}
+
+bool KernelFlows::add_pending_frame(LegSlot slot) {
+  const std::atomic_ref ownership(entries_[to_underlying(slot)].ownership);
+  if (port::get_pending_count(ownership, port::Direction::to_remote) >= port::kMaxPendingCount) return false;
+  ownership += port::get_frame_unit(port::Direction::to_remote);
+  return true;
 }
 
 void KernelFlows::reclaim_leg_for_poll(Leg& leg) {
@@ -202,7 +215,9 @@ void KernelFlows::lend_leg(Leg& leg) {
   }
   entry.pin_token = to_underlying(inbound.pin_token);
   entry.engine_index = to_underlying(inbound.engine);
-  entry.engine_port = inbound.engine_port;
+  entry.engine_port = get_tunnel_port(inbound.target_slot);
+  entry.peer_slot = leg.is_direct() ? to_underlying(inbound.target_slot) : port::kNoSlot;
+  entry.peer_worker_index = get_steering_bucket(inbound.target_slot) % worker_count_;
   entry.leg_index = inbound.leg_index;
   entry.statistics = inbound.statistics;
   export_stream(leg, entry);
@@ -211,6 +226,7 @@ void KernelFlows::lend_leg(Leg& leg) {
     leg.select_audio_type(entry.stream.payload_type);
   }
   entry.payload_type = inbound.payload_type;
+  entry.peer_payload_type = legs_.map_payload_type(leg, inbound.payload_type);
   entry.clock_rate = inbound.clock_rate;
   std::atomic_ref(entry.ownership) |= port::kKernelOwned;
 }

@@ -26,6 +26,9 @@ class KernelFlows final : LegLender {
   // Keeps a standby's streams ready for a takeover. The active's own sweeps renew its legs.
   void refresh_due_legs();
 
+  // The worker has taken a frame for `slot` from the DirectQueue.
+  void record_direct_frame(LegSlot slot) { direct_slots_.push_back(slot); }
+
   struct PollResult {
     // The worker has announced the epoch of its active role.
     bool has_begun_epoch = false;
@@ -43,9 +46,11 @@ class KernelFlows final : LegLender {
   void finish_poll(const PollResult& result);
 
  private:
-  // The first `received_count` frames are done once the first `appended_count` have left the backlog.
+  // The first `received_count` frames of the port and the first `direct_count` of the DirectQueue are done once the
+  // first `appended_count` have left the backlog.
   struct Checkpoint {
     std::uint64_t received_count;
+    std::uint64_t direct_count;
     std::uint64_t appended_count;
   };
 
@@ -55,6 +60,7 @@ class KernelFlows final : LegLender {
   void lend_leg(Leg& leg) override;
   void prefetch_leg(const Leg& leg) const override;
   bool has_overtaken_frames(const Leg& leg, port::Direction direction) const override;
+  bool add_pending_frame(LegSlot slot) override;
   void wait_for_kernel_transmission(const port::KernelLeg& entry);
   void lend_legs(std::vector<LegSlot>& slots);
   void update_switchover(bool is_handing_over, TimePoint stall_time);
@@ -70,12 +76,16 @@ class KernelFlows final : LegLender {
   LinkMonitor& link_monitor_;
   const std::span<port::KernelLeg> entries_ = forwarder_.get_legs();
   port::KernelWorker& state_ = forwarder_.get_worker(context_.worker_index);
+  const std::uint32_t worker_count_ = context_.shared.channels.size();
   std::vector<LegSlot> reclaimed_slots_;
   // Of reclaimed legs that had held frames. Those may now be in the backlog, where no pending count covers them.
   std::vector<LegSlot> holding_slots_;
   // In the current poll.
   bool has_waited_for_kernel_ = false;
   std::deque<Checkpoint> checkpoints_;
+  // Of the frames from the DirectQueue that are still pending, and the number of earlier ones.
+  std::deque<LegSlot> direct_slots_;
+  std::uint64_t released_direct_count_ = 0;
   LegSweep standby_sweep_{500ms, context_.now};
 };
 

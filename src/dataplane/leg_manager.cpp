@@ -12,8 +12,10 @@ constexpr Duration kMaxReceptionGap = 500ms;
 
 void LegManager::set_leg(const SetLeg& command) {
   check_invariant(table_.contains(command.slot), "SetLeg.slot is in the virtual endpoint space");
-  const EngineIndex engine = command.pin_token != PinToken::none ? command.engine : EngineIndex{};
-  check_invariant(to_underlying(engine) < kMaxEngineCount, "SetLeg.engine is less than kMaxEngineCount");
+  const std::optional<PeerLeg>& peer = command.peer;
+  const EngineIndex engine = peer ? kNoEngine : command.pin_token != PinToken::none ? command.engine : EngineIndex{};
+  check_invariant(peer ? table_.contains(peer->slot) : to_underlying(engine) < kMaxEngineCount,
+                  "SetLeg.peer is in the virtual endpoint space, and SetLeg.engine is less than kMaxEngineCount");
   if (const Leg* const previous = table_.find_leg(command.slot)) release_next_hops(*previous);
   Leg& leg = table_.find_or_add_leg(command.slot);
 
@@ -23,6 +25,9 @@ void LegManager::set_leg(const SetLeg& command) {
   leg.needs_source_report = command.awaits_source;
   leg.sends_rtp_to_remote = command.sends_rtp_to_remote;
   leg.remote_payload_types = command.remote_payload_types;
+  if (leg.inbound.maps_payload_types) payload_type_maps_.erase(command.slot);
+  const bool maps_payload_types = peer && !peer->payload_types.is_empty();
+  if (maps_payload_types) payload_type_maps_.emplace(command.slot, peer->payload_types);
   if (!has_same_remote || command.idle_timeout_s != leg.idle_timeout_s) leg.activity_time = context_.now;
   if (!has_same_remote) leg.has_heard_remote = !context_.role.is_active;
   sbcs_.replace_address(leg.inbound.remote_address, remote.address);
@@ -32,8 +37,9 @@ void LegManager::set_leg(const SetLeg& command) {
                  .clock_rate = command.remote_payload_types.get_default_clock_rate(),
                  .remote_port = remote.port,
                  .engine = engine,
-                 .engine_port = get_tunnel_port(command.first_slot),
+                 .target_slot = peer ? peer->slot : command.first_slot,
                  .leg_index = command.leg_index,
+                 .maps_payload_types = maps_payload_types,
                  .has_received = leg.inbound.has_received && has_same_remote,
                  .awaits_source = awaits_source,
                  .statistics = leg.inbound.statistics};
@@ -92,6 +98,7 @@ void LegManager::clear_leg(LegSlot slot) {
   release_next_hops(*leg);
   pool_.drop_frames(leg->held_frames, DropReason::unknown_leg);
   sources_.remove_leg(slot);
+  if (leg->inbound.maps_payload_types) payload_type_maps_.erase(slot);
   sbcs_.replace_address(leg->inbound.remote_address, {});
   table_.remove_leg(*leg);
 }
@@ -209,6 +216,7 @@ void LegManager::apply_media_outages() {
 }
 
 std::optional<TimePoint> LegManager::find_media_end_time(const Leg& leg) const {
+  if (leg.is_direct()) return std::nullopt;
   return context_.shared.media_end_times[to_underlying(leg.outbound.engine)].find_deadline(context_.role.epoch);
 }
 

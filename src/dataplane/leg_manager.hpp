@@ -27,6 +27,12 @@ class LegManager {
   void report_orphan_packet(LegSlot slot, Ipv4Address source);
   LegStatistics get_statistics(LegSlot slot) const;
 
+  // Returns the number under which the peer of a direct leg receives `payload_type`.
+  std::uint8_t map_payload_type(const Leg& leg, std::uint8_t payload_type) const {
+    return leg.inbound.maps_payload_types ? payload_type_maps_.at(*leg.slot).map_payload_type(payload_type)
+                                          : payload_type;
+  }
+
   // Returns the record of the leg's virtual IP at its next hop.
   Neighbor::AddressUse& get_address_use(const Leg& leg);
 
@@ -67,6 +73,8 @@ class LegManager {
   FramePool& pool_;
   FrameList& backlog_;
   SourceMonitor sources_{context_};
+  // Few legs have an entry.
+  absl::flat_hash_map<LegSlot, PayloadTypeMap> payload_type_maps_;
   // Never exceeds its initial capacity. A circular buffer would in time make all of that resident.
   std::vector<LegSlot> proposal_slots_;
   // An entry is obsolete unless its time is the leg's release_time.

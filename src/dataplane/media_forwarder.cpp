@@ -47,9 +47,9 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   const WorkerContext& context = context_;
   const LegSlot slot = frame.slot;
   WorkerContext::add_count(context.channel.counters.to_engine_packet_count);
-  output = transmitter_.write_udp_header(output, next_hop,
-                                         {context.config.endpoint_space.first_address, get_tunnel_port(slot)},
-                                         {engines_.get_engine(flow.engine).address, flow.engine_port}, size);
+  output = transmitter_.write_udp_header(
+      output, next_hop, {context.config.endpoint_space.first_address, get_tunnel_port(slot)},
+      {engines_.get_engine(flow.engine).address, get_tunnel_port(flow.target_slot)}, size);
   output = packet::write_tunnel_header(
       output, {type, flow.leg_index, context.config.group, context.role.epoch, slot, flow.pin_token});
   std::memcpy(output, media.data(), media.size());
@@ -84,6 +84,29 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
              kMaxJitter;
 }
 
+[[gnu::always_inline]] inline void MediaForwarder::record_rtp(const MediaFrame& frame, Leg& leg,
+                                                              const packet::RtpHeader& header) const {
+  InboundFlow& flow = leg.inbound;
+  const bool is_event = header.payload_type != flow.payload_type && !leg.select_audio_type(header.payload_type);
+  record_reception(flow.statistics, {to_underlying(header.ssrc), header.timestamp, header.sequence_number},
+                   frame.media.size(), continuity::to_arrival_ticks(arrival_time_us_, flow.clock_rate), is_event);
+}
+
+[[gnu::always_inline]] inline void MediaForwarder::send_rtp_to_peer_leg(const MediaFrame& frame, const Leg& leg,
+                                                                        packet::RtpHeader header) {
+  std::uint8_t* const copy = direct_queue_.append_frame(leg.inbound, frame.frame, packet::TunnelType::rtp, frame.media);
+  if (copy == nullptr || !leg.inbound.maps_payload_types) return;
+  header.payload_type = legs_.map_payload_type(leg, header.payload_type);
+  packet::rewrite_rtp_header(copy, header);
+}
+
+// A frame of a direct call is from the DirectQueue: this relay's, or in a switchover the previous active's.
+[[gnu::always_inline]] inline bool MediaForwarder::has_expected_source(const MediaFrame& frame,
+                                                                       const OutboundFlow& flow) const {
+  if (flow.engine != kNoEngine) return frame.source.address == engines_.get_engine(flow.engine).address;
+  return frame.source.address == context_.config.media_address || is_from_peer(frame);
+}
+
 [[gnu::always_inline]] inline void MediaForwarder::forward_from_remote(const MediaFrame& frame, Leg& leg) {
   InboundFlow& flow = leg.inbound;
   const bool is_rtcp_port = frame.kind == MediaKind::remote_rtcp_port;
@@ -112,16 +135,16 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
     if (!is_event_type(leg, port::Direction::to_engine, rtp->header.payload_type))
       return context_.count_drop(DropReason::late_or_duplicate);
   }
+  if (leg.is_direct()) {
+    record_rtp(frame, leg, rtp->header);
+    return send_rtp_to_peer_leg(frame, leg, rtp->header);
+  }
   const MacAddress* const next_hop = resolve_engine(frame, flow);
   if (next_hop == nullptr) return;
   if (repin_hold_.has_engine(flow.engine)) [[unlikely]] {
     if (repin_hold_.hold_frame(leg, frame.frame)) return;
   }
-  const bool is_event =
-      rtp->header.payload_type != flow.payload_type && !leg.select_audio_type(rtp->header.payload_type);
-  record_reception(flow.statistics,
-                   {to_underlying(rtp->header.ssrc), rtp->header.timestamp, rtp->header.sequence_number},
-                   frame.media.size(), continuity::to_arrival_ticks(arrival_time_us_, flow.clock_rate), is_event);
+  record_rtp(frame, leg, rtp->header);
   send_to_engine(frame, flow, *next_hop, packet::TunnelType::rtp, frame.media);
 }
 
@@ -130,7 +153,7 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   if (frame.pin_token != flow.pin_token || flow.pin_token == PinToken::none) [[unlikely]] {
     return context_.count_drop(DropReason::stale_pin);
   }
-  if (frame.source.address != engines_.get_engine(flow.engine).address) [[unlikely]] {
+  if (!has_expected_source(frame, flow)) [[unlikely]] {
     return context_.count_drop(DropReason::wrong_source);
   }
   if (frame.kind == MediaKind::engine_rtcp || packet::is_rtcp(frame.media)) [[unlikely]] {
@@ -220,13 +243,15 @@ void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg)
   if (const auto output = leg.stream.find_output(context_.stream_context)) {
     update_receiver_report(leg.receiver_report, *compound, leg.outbound.ssrc, *output);
   }
-  const MacAddress* const next_hop = resolve_engine(frame, leg.inbound);
-  if (next_hop == nullptr) return;
+  const MacAddress* const next_hop = leg.is_direct() ? nullptr : resolve_engine(frame, leg.inbound);
+  if (next_hop == nullptr && !leg.is_direct()) return;
   std::array<std::uint8_t, kMaxUdpPayloadSize> buffer;
   const std::size_t size = leg.rtcp_translator.translate_to_engine(
       *compound, leg.outbound.ssrc, leg.stream.find_source(context_.stream_context), buffer.data());
   if (size == 0) return context_.count_drop(DropReason::untranslatable_rtcp);
-  send_to_engine(frame, leg.inbound, *next_hop, packet::TunnelType::rtcp, {buffer.data(), size});
+  const Bytes media{buffer.data(), size};
+  if (next_hop != nullptr) return send_to_engine(frame, leg.inbound, *next_hop, packet::TunnelType::rtcp, media);
+  direct_queue_.append_frame(leg.inbound, frame.frame, packet::TunnelType::rtcp, media);
 }
 
 void MediaForwarder::forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg) {

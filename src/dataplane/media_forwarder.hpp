@@ -1,6 +1,8 @@
-// The packet path for RTP and RTCP, in both directions.
+// The packet path for RTP and RTCP, in both directions. For a direct call, the DirectQueue takes the place of the
+// engine.
 #pragma once
 
+#include "dataplane/direct_queue.hpp"
 #include "dataplane/engine_table.hpp"
 #include "dataplane/leg_manager.hpp"
 #include "dataplane/repin_hold.hpp"
@@ -31,7 +33,7 @@ class MediaForwarder {
  public:
   MediaForwarder(WorkerContext& context, FlowTable& table, LegManager& legs, RepinHold& repin_hold,
                  EngineTable& engines, NeighborTable& neighbors, LinkMonitor& link_monitor, FramePool& pool,
-                 Transmitter& transmitter)
+                 Transmitter& transmitter, DirectQueue& direct_queue)
       : context_(context),
         table_(table),
         legs_(legs),
@@ -40,7 +42,8 @@ class MediaForwarder {
         neighbors_(neighbors),
         link_monitor_(link_monitor),
         pool_(pool),
-        transmitter_(transmitter) {}
+        transmitter_(transmitter),
+        direct_queue_(direct_queue) {}
 
   // Forwards, holds or drops each of up to kMaxGroupSize frames. The slots must be in the flow table's range.
   void forward_frames(std::span<MediaFrame> frames);
@@ -52,6 +55,7 @@ class MediaForwarder {
 
  private:
   bool is_from_peer(const MediaFrame& frame) const;
+  bool has_expected_source(const MediaFrame& frame, const OutboundFlow& flow) const;
   bool is_late_from_peer(const MediaFrame& frame, const InboundFlow& flow, const packet::RtpHeader& header) const;
   void forward_from_remote(const MediaFrame& frame, Leg& leg);
   void forward_from_engine(const MediaFrame& frame, Leg& leg);
@@ -60,6 +64,8 @@ class MediaForwarder {
   void forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg);
   void confirm_next_hop(const MediaFrame& frame, Leg& leg);
   void reject_rtp(const MediaFrame& frame, Leg& leg, continuity::Verdict verdict);
+  void record_rtp(const MediaFrame& frame, Leg& leg, const packet::RtpHeader& header) const;
+  void send_rtp_to_peer_leg(const MediaFrame& frame, const Leg& leg, packet::RtpHeader header);
   const MacAddress* resolve_engine(const MediaFrame& frame, const InboundFlow& flow);
   void send_to_engine(const MediaFrame& frame, const InboundFlow& flow, const MacAddress& next_hop,
                       packet::TunnelType type, const Bytes& media);
@@ -75,6 +81,7 @@ class MediaForwarder {
   LinkMonitor& link_monitor_;
   FramePool& pool_;
   Transmitter& transmitter_;
+  DirectQueue& direct_queue_;
   // Of the current batch, since the activation.
   std::uint64_t arrival_time_us_ = 0;
   // One confirmation per batch spreads their cost, which would otherwise delay the first packets after a takeover.

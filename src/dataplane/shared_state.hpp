@@ -1,7 +1,9 @@
 // Everything that more than one thread accesses. All other data plane state belongs to one worker.
 #pragma once
 
+#include <boost/container/vector.hpp>
 #include <boost/lockfree/spsc_queue.hpp>
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -32,10 +34,23 @@ struct ReassembledFrame {
   TimePoint arrival_time;
 };
 
+// The frames of direct calls that one poll of a worker has for another worker, or for itself.
+struct DirectBatch {
+  struct Frame {
+    LegSlot slot{};
+    std::uint32_t size = 0;
+  };
+
+  TimePoint poll_time;
+  std::vector<Frame> frames;
+  boost::container::vector<std::uint8_t> bytes;
+};
+
 struct WorkerChannel {
   static constexpr std::size_t kCommandCapacity = 8192;
   static constexpr std::size_t kEventCapacity = 8192;
   static constexpr std::size_t kBindingCapacity = 4096;
+  static constexpr std::size_t kDirectBatchCapacity = 2048;
 
   boost::lockfree::spsc_queue<Command> commands{kCommandCapacity};
   boost::lockfree::spsc_queue<Event> events{kEventCapacity};
@@ -44,6 +59,10 @@ struct WorkerChannel {
   boost::lockfree::spsc_queue<NeighborBinding> bindings{kBindingCapacity};
   // From worker 0, which receives all fragments.
   boost::lockfree::spsc_queue<ReassembledFrame> reassembled_frames{1024};
+  // By the index of the sending worker.
+  std::deque<boost::lockfree::spsc_queue<std::shared_ptr<DirectBatch>>> direct_batches;
+  // The bytes of all those batches.
+  std::atomic<std::size_t> queued_direct_size = 0;
   // The control thread has commands that did not fit, and needs a wake-up when there is space.
   std::atomic<bool> has_command_backlog = false;
   // The worker's consecutive echo requests that no peer has answered, although peers have answered other workers.

@@ -50,6 +50,7 @@ Duration Worker::poll_queues() {
   replay_backlog(disposition);
   receive_reassembled_frames(disposition);
   receive_frames(disposition);
+  const bool has_direct_frames = exchange_direct_frames(disposition);
 
   vote_socket_.send_datagrams();
   control_socket_.send_datagrams(is_forwarding);
@@ -63,7 +64,7 @@ Duration Worker::poll_queues() {
   transmitter_.flush_frames();
   if (kernel_flows_) update_kernel_flows();
 
-  if (has_applied_commands || last_batch_size_ > 0 || !unhandled_frames_.empty() ||
+  if (has_applied_commands || has_direct_frames || last_batch_size_ > 0 || !unhandled_frames_.empty() ||
       (disposition != Disposition::hold && !backlog_.is_empty()))
     return {};
   const bool is_waiting =

@@ -61,6 +61,8 @@ class Worker {
   std::size_t get_frames_per_poll() const;
   void receive_frames(Disposition disposition);
   void receive_reassembled_frames(Disposition disposition);
+  // Returns false if no frame has passed through the DirectQueue, and none waits there.
+  bool exchange_direct_frames(Disposition disposition);
   void select_disposition(Disposition disposition, Duration frame_age);
   void replay_backlog(Disposition disposition);
   void handle_frames(std::span<const MutableBytes> frames);
@@ -107,8 +109,9 @@ class Worker {
   std::optional<KernelFlows> kernel_flows_;
   PositionExchange positions_{context_, table_, neighbors_, transmitter_};
   RepinHold repin_hold_{context_, table_, pool_, backlog_};
-  MediaForwarder forwarder_{context_,   table_,        legs_, repin_hold_, engines_,
-                            neighbors_, link_monitor_, pool_, transmitter_};
+  DirectQueue direct_queue_{context_, table_};
+  MediaForwarder forwarder_{context_,   table_,        legs_, repin_hold_,  engines_,
+                            neighbors_, link_monitor_, pool_, transmitter_, direct_queue_};
 
   // The latest epoch in which this relay was active.
   Epoch active_epoch_{};
@@ -119,6 +122,7 @@ class Worker {
   // The port's latest batch, until it is handled.
   std::span<const MutableBytes> unhandled_frames_;
   std::size_t last_batch_size_ = 0;
+  std::vector<MutableBytes> direct_frames_;
   // For the frames of the current handle_frames() call.
   Disposition disposition_ = Disposition::hold;
   std::array<MediaFrame, kMaxGroupSize> media_frames_;

@@ -201,6 +201,31 @@ void Worker::receive_reassembled_frames(Disposition disposition) {
   }
 }
 
+bool Worker::exchange_direct_frames(Disposition disposition) {
+  const bool has_published = direct_queue_.publish_batches();
+  // These frames have already cost half of their work, so they get twice the share of the port's.
+  const std::size_t end_count = last_batch_size_ + 2 * get_frames_per_poll();
+  while (last_batch_size_ < end_count) {
+    DirectBatch* const batch = direct_queue_.find_batch();
+    if (batch == nullptr) return has_published;
+    // The sender may have applied its leg's SetLeg before this worker has applied the peer's.
+    const std::size_t command_count = context_.channel.commands.read_available();
+    if (command_count > 0 && command_count < kMaxCommandsPerPoll) break;
+    direct_frames_.clear();
+    for (std::uint8_t* bytes = batch->bytes.data(); const auto [slot, size] : batch->frames) {
+      direct_frames_.emplace_back(std::exchange(bytes, bytes + size), size);
+      if (kernel_flows_) kernel_flows_->record_direct_frame(slot);
+    }
+    last_batch_size_ += direct_frames_.size();
+    // They carry their epoch and their age, so the state of the port's queue says nothing about them.
+    disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;
+    if (context_.now - batch->poll_time > kMaxStallDelay) disposition_ = Disposition::discard;
+    handle_frames(direct_frames_);
+    direct_queue_.pop_batch();
+  }
+  return true;
+}
+
 // For frames that have just been received, and that arrived `frame_age` ago.
 void Worker::select_disposition(Disposition disposition, Duration frame_age) {
   disposition_ = backlog_.is_empty() ? disposition : Disposition::hold;

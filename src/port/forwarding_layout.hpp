@@ -81,6 +81,10 @@ struct alignas(128) KernelLeg {
   // To the SBC, since the worker wrote the entry.
   uint16_t sent_packet_count;
   StreamValidity stream_validity;
+  // Of a direct call, whose RTP from the SBC continues the peer leg's `stream`. Otherwise `peer_slot` is kNoSlot.
+  uint8_t peer_payload_type;
+  uint8_t peer_worker_index;
+  uint32_t peer_slot;
 };
 static_assert(sizeof(KernelLeg) == 128);
 

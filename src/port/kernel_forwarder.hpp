@@ -1,6 +1,7 @@
 // User space's side of the forwarding that an XDP port does in the kernel.
 #pragma once
 
+#include <atomic>
 #include <cstring>
 #include <span>
 
@@ -23,6 +24,14 @@ class KernelForwarder {
   virtual void release_frames(std::size_t queue_index, std::uint64_t frame_count) = 0;
   virtual KernelCounters get_kernel_counters() const = 0;
 };
+
+// Removes the oldest pending frame of `direction`.
+inline void release_pending_frame(KernelLeg& leg, Direction direction) {
+  const std::atomic_ref ownership(leg.ownership);
+  for (std::uint64_t value = ownership;
+       !ownership.compare_exchange_weak(value, remove_pending_frame(value, direction));) {
+  }
+}
 
 // Returns `time` as the BPF programs read it from CLOCK_MONOTONIC.
 inline std::uint64_t to_kernel_time(TimePoint time) { return std::max(time.time_since_epoch(), Duration{}) / 1ns; }

@@ -153,6 +153,9 @@ struct Pass {
   KernelLeg* leg;
   const volatile KernelWorker* worker;
   KernelCounters* counters;
+  // The maps that contain `leg` and `worker`.
+  void* legs;
+  void* workers;
   uint64_t now_ns;
   uint32_t slot;
   uint16_t epoch;
@@ -216,15 +219,15 @@ inline bool parse_media(xdp_md* context, Config& config, MediaPacket& packet) {
 
 // Adds or removes the space for the tunnel header, and writes the Ethernet, IPv4 and UDP headers without a UDP
 // checksum. Returns nullptr if the driver has left no headroom.
-template <Direction Path>
+template <long InputTunnelSize, long TunnelSize>
 inline UdpHeaders* replace_headers(xdp_md* context, Config& config, const Route& route, uint32_t media_size) {
-  constexpr uint32_t kTunnelSize = sizeof(TunnelHeader) - kInputTunnelSize<Path>;
   constexpr uint8_t kExpeditedForwarding = 46 << 2;
   constexpr uint16_t kDontFragment = 0x4000;
-  if (call_helper<BPF_FUNC_xdp_adjust_head>(context, long{kInputTunnelSize<Path>} - long{kTunnelSize}) != 0) {
+  if (InputTunnelSize != TunnelSize &&
+      call_helper<BPF_FUNC_xdp_adjust_head>(context, InputTunnelSize - TunnelSize) != 0) {
     return nullptr;
   }
-  UdpHeaders* const headers = find_udp_headers(context, config, kTunnelSize + sizeof(RtpHeader));
+  UdpHeaders* const headers = find_udp_headers(context, config, TunnelSize + sizeof(RtpHeader));
   if (headers == nullptr) return nullptr;
   uint8_t* const frame = reinterpret_cast<uint8_t*>(headers) - get_ethernet_size(config);
   store_mac(frame, route.destination_mac);
@@ -235,7 +238,7 @@ inline UdpHeaders* replace_headers(xdp_md* context, Config& config, const Route&
     ethernet_end[-3] = swap_bytes(uint16_t{ETH_P_8021Q});
     ethernet_end[-2] = swap_bytes(config.vlan_id);
   }
-  const uint16_t udp_size = sizeof(udphdr) + kTunnelSize + media_size;
+  const uint16_t udp_size = sizeof(udphdr) + TunnelSize + media_size;
   headers->ipv4 = {.ihl = 5,
                    .version = 4,
                    .tos = kExpeditedForwarding,
@@ -270,7 +273,51 @@ inline bool has_current_epoch(const Pass& pass, Config& config, const UdpHeaders
   return false;
 }
 
-// The next three require kKernelBusy. They return XDP_PASS, with nothing changed, if the frame needs a worker.
+// Also starts the cache miss for the entry's second line.
+inline uint64_t load_ownership(const volatile KernelLeg& leg) {
+  const uint64_t ownership = leg.ownership;
+  (void)leg.source_mac;
+  return ownership;
+}
+
+// Sets kKernelBusy if KernelLeg::ownership still equals `ownership`, and a frame of `Path` need not wait for the
+// worker.
+template <Direction Path>
+inline bool lock_leg(const Pass& pass, Config& config, uint64_t ownership) {
+  return (ownership & (kKernelOwned | kKernelBusy)) == kKernelOwned &&
+         (get_pending_count(ownership, Path) == 0 ||
+          read_time_ns(config, *pass.worker) < pass.worker->overload_end_time_ns) &&
+         __sync_val_compare_and_swap(&pass.leg->ownership, ownership, ownership | kKernelBusy) == ownership;
+}
+
+// `ownership` is that of lock_leg(), and `action` what has become of the frame.
+template <Direction Path>
+inline void unlock_leg(const Pass& pass, uint64_t ownership, xdp_action action) {
+  if (action == XDP_TX && get_pending_count(ownership, Path) > 0) {
+    __sync_fetch_and_and(&pass.leg->ownership, ~(kCountMask * get_in_order_unit(Path)));
+  }
+  // The kernel orders an atomic operation after the earlier stores only if its result is used.
+  uint64_t previous = __sync_fetch_and_add(&pass.leg->ownership, -kKernelBusy);
+  hide_from_optimizer(previous);
+}
+
+inline bool is_overloaded(const Pass& pass) { return pass.now_ns < pass.worker->overload_end_time_ns; }
+
+// The remaining functions but the last require kKernelBusy. Those that return XDP_PASS have changed nothing, and the
+// frame needs a worker.
+
+inline bool is_audio_from_remote(const KernelLeg& leg, const UdpHeaders& headers, const MediaPacket& packet) {
+  return swap_bytes(headers.ipv4.saddr) == leg.remote_address && swap_bytes(headers.udp.source) == leg.remote_port &&
+         packet.fields.payload_type == leg.payload_type;
+}
+
+inline void record_arrival(const Pass& pass, const MediaPacket& packet, uint64_t source_mac) {
+  KernelLeg& leg = *pass.leg;
+  leg.source_mac = source_mac;
+  const uint64_t arrival_time_us = (pass.now_ns - pass.worker->activation_time_ns) / 1000;
+  record_reception(leg.statistics, packet.fields, packet.size,
+                   continuity::to_arrival_ticks(arrival_time_us, leg.clock_rate), false);
+}
 
 inline xdp_action forward_to_engine(const Pass& pass, Config& config, MediaPacket& packet) {
   KernelLeg& leg = *pass.leg;
@@ -283,18 +330,13 @@ inline xdp_action forward_to_engine(const Pass& pass, Config& config, MediaPacke
                     .destination_port = leg.engine_port};
   const uint32_t epoch = pass.worker->epoch;
   UdpHeaders* headers = find_udp_headers(pass.context, config, 0);
-  if (headers == nullptr || swap_bytes(headers->ipv4.saddr) != leg.remote_address ||
-      swap_bytes(headers->udp.source) != leg.remote_port || packet.fields.payload_type != leg.payload_type ||
-      route.destination_mac == 0 || pass.now_ns < engine.hold_end_time_ns ||
-      static_cast<uint16_t>(epoch) != pass.epoch) {
+  if (headers == nullptr || !is_audio_from_remote(leg, *headers, packet) || route.destination_mac == 0 ||
+      pass.now_ns < engine.hold_end_time_ns || static_cast<uint16_t>(epoch) != pass.epoch) {
     return XDP_PASS;
   }
-  leg.source_mac = get_source_mac(*headers, config);
-  const uint64_t arrival_time_us = (pass.now_ns - pass.worker->activation_time_ns) / 1000;
-  record_reception(leg.statistics, packet.fields, packet.size,
-                   continuity::to_arrival_ticks(arrival_time_us, leg.clock_rate), false);
+  record_arrival(pass, packet, get_source_mac(*headers, config));
 
-  headers = replace_headers<Direction::to_engine>(pass.context, config, route, packet.size);
+  headers = replace_headers<0, sizeof(TunnelHeader)>(pass.context, config, route, packet.size);
   if (headers == nullptr) return XDP_DROP;
   *reinterpret_cast<TunnelHeader*>(headers + 1) = {
       kTunneledRtp,
@@ -308,7 +350,9 @@ inline xdp_action forward_to_engine(const Pass& pass, Config& config, MediaPacke
   return XDP_TX;
 }
 
-inline xdp_action forward_to_remote(const Pass& pass, Config& config, MediaPacket& packet) {
+// Continues the leg's stream with `packet`, which comes from the leg's current source.
+template <long InputTunnelSize>
+inline xdp_action send_to_remote(const Pass& pass, Config& config, MediaPacket packet, bool skips_missing_packets) {
   KernelLeg& leg = *pass.leg;
   const Route route{.source_mac = pass.worker->source_mac,
                     .destination_mac = pass.worker->neighbor_macs[leg.next_hop_index],
@@ -316,34 +360,66 @@ inline xdp_action forward_to_remote(const Pass& pass, Config& config, MediaPacke
                     .destination_address = leg.remote_address,
                     .source_port = static_cast<uint16_t>(config.first_port + 2 * pass.slot % config.port_count),
                     .destination_port = leg.remote_port};
-  UdpHeaders* headers = find_udp_headers(pass.context, config, sizeof(TunnelHeader));
-  if (headers == nullptr) return XDP_PASS;
-  const auto& tunnel = *reinterpret_cast<const TunnelHeader*>(headers + 1);
-  const uint64_t pin_token = uint64_t{swap_bytes(tunnel.pin_token[0])} << 32 | swap_bytes(tunnel.pin_token[1]);
   const auto validity = leg.stream.epoch == pass.epoch ? StreamValidity::own_epoch : StreamValidity::later_epoch;
-  if (leg.stream_validity != validity || pin_token != leg.pin_token || swap_bytes(tunnel.group) != config.group ||
-      !has_current_epoch(pass, config, *headers) || tunnel.leg_index > 1 || route.destination_mac == 0 ||
-      swap_bytes(headers->ipv4.saddr) != pass.worker->engines[leg.engine_index % kKernelEngineCount].address) {
-    return XDP_PASS;
-  }
   const uint64_t now_ms = (pass.now_ns - pass.worker->group_clock_origin_ns) / 1'000'000;
-  if (!translate_steady_packet(leg.stream, packet.fields, now_ms, pass.worker->takeover_time_ms,
-                               pass.now_ns < pass.worker->overload_end_time_ns)) {
+  if (leg.stream_validity != validity || route.destination_mac == 0 ||
+      !translate_steady_packet(leg.stream, packet.fields, now_ms, pass.worker->takeover_time_ms,
+                               skips_missing_packets)) {
     return XDP_PASS;
   }
   leg.stream.epoch = pass.epoch;
   leg.stream_validity = StreamValidity::own_epoch;
   ++leg.sent_packet_count;
 
-  headers = replace_headers<Direction::to_remote>(pass.context, config, route, packet.size);
+  UdpHeaders* const headers = replace_headers<InputTunnelSize, 0>(pass.context, config, route, packet.size);
   if (headers == nullptr) return XDP_DROP;
   auto& rtp = *reinterpret_cast<RtpHeader*>(headers + 1);
+  rtp.marker_and_type = (rtp.marker_and_type & 0x80) | packet.fields.payload_type;
   rtp.sequence_number = swap_bytes(packet.fields.sequence_number);
   rtp.timestamp = swap_bytes(packet.fields.timestamp);
   rtp.ssrc = swap_bytes(leg.ssrc);
   finish_headers<sizeof(RtpHeader)>(*headers, pass.epoch, packet.tail_sum);
   ++pass.counters->to_remote_packet_count;
   return XDP_TX;
+}
+
+inline xdp_action forward_to_remote(const Pass& pass, Config& config, const MediaPacket& packet) {
+  const KernelLeg& leg = *pass.leg;
+  const UdpHeaders* const headers = find_udp_headers(pass.context, config, sizeof(TunnelHeader));
+  if (headers == nullptr) return XDP_PASS;
+  const auto& tunnel = *reinterpret_cast<const TunnelHeader*>(headers + 1);
+  const uint64_t pin_token = uint64_t{swap_bytes(tunnel.pin_token[0])} << 32 | swap_bytes(tunnel.pin_token[1]);
+  if (pin_token != leg.pin_token || leg.peer_slot != kNoSlot || swap_bytes(tunnel.group) != config.group ||
+      !has_current_epoch(pass, config, *headers) || tunnel.leg_index > 1 ||
+      swap_bytes(headers->ipv4.saddr) != pass.worker->engines[leg.engine_index % kKernelEngineCount].address) {
+    return XDP_PASS;
+  }
+  return send_to_remote<sizeof(TunnelHeader)>(pass, config, packet, is_overloaded(pass));
+}
+
+// The peer leg may belong to another worker, which has its own permission and neighbors, and may have applied more or
+// fewer commands. Equal tokens show that both entries describe the same route of the same call.
+inline xdp_action forward_to_peer_leg(const Pass& pass, Config& config, const MediaPacket& packet) {
+  const KernelLeg& leg = *pass.leg;
+  const UdpHeaders* const headers = find_udp_headers(pass.context, config, 0);
+  if (headers == nullptr || !is_audio_from_remote(leg, *headers, packet)) return XDP_PASS;
+  const uint64_t source_mac = get_source_mac(*headers, config);
+  Pass peer = pass;
+  peer.slot = leg.peer_slot;
+  peer.leg = find_element<KernelLeg>(pass.legs, peer.slot);
+  peer.worker = find_element<KernelWorker>(pass.workers, leg.peer_worker_index);
+  if (peer.leg == nullptr || peer.worker == nullptr) return XDP_PASS;
+  const uint64_t ownership = load_ownership(*peer.leg);
+  if (!lock_leg<Direction::to_remote>(peer, config, ownership)) return XDP_PASS;
+  xdp_action action = XDP_PASS;
+  if (peer.leg->pin_token == leg.pin_token && is_lease_valid(peer.worker->permission, pass.epoch, pass.now_ns)) {
+    MediaPacket output = packet;
+    output.fields.payload_type = leg.peer_payload_type;
+    action = send_to_remote<0>(peer, config, output, is_overloaded(pass) || is_overloaded(peer));
+  }
+  unlock_leg<Direction::to_remote>(peer, ownership, action);
+  if (action != XDP_PASS) record_arrival(pass, packet, source_mac);
+  return action;
 }
 
 template <Direction Path>
@@ -372,17 +448,10 @@ inline xdp_action forward_to_successor(const Pass& pass, Config& config, const M
 // Returns XDP_PASS if the frame needs a worker. `lease` is the port's.
 template <Direction Path>
 inline xdp_action forward_frame(Pass pass, Config& config, const volatile uint64_t& lease) {
-  // These two loads start the cache misses for the entry, which then overlap with those for the payload.
-  const uint64_t ownership = static_cast<volatile KernelLeg*>(pass.leg)->ownership;
-  (void)static_cast<volatile KernelLeg*>(pass.leg)->source_mac;
+  // The cache misses for the entry then overlap with those for the payload.
+  const uint64_t ownership = load_ownership(*pass.leg);
   MediaPacket packet;
-  if (!parse_media<Path>(pass.context, config, packet)) return XDP_PASS;
-  if ((ownership & (kKernelOwned | kKernelBusy)) != kKernelOwned ||
-      (get_pending_count(ownership, Path) > 0 &&
-       read_time_ns(config, *pass.worker) >= pass.worker->overload_end_time_ns) ||
-      __sync_val_compare_and_swap(&pass.leg->ownership, ownership, ownership | kKernelBusy) != ownership) {
-    return XDP_PASS;
-  }
+  if (!parse_media<Path>(pass.context, config, packet) || !lock_leg<Path>(pass, config, ownership)) return XDP_PASS;
   const uint64_t permission = pass.worker->permission;
   pass.epoch = permission;
   pass.now_ns = read_time_ns(config, *pass.worker);
@@ -391,17 +460,13 @@ inline xdp_action forward_frame(Pass pass, Config& config, const volatile uint64
       is_lease_valid(lease, pass.epoch, pass.now_ns + kLeaseMarginNs) ||
       (is_lease_valid(lease, pass.epoch, pass.now_ns) && pass.now_ns < pass.worker->poll_time_ns + kMaxPollAgeNs);
   if (has_lease && is_lease_valid(permission, pass.epoch, pass.now_ns)) {
-    action = Path == Direction::to_engine ? forward_to_engine(pass, config, packet)
-                                          : forward_to_remote(pass, config, packet);
+    action = Path == Direction::to_remote     ? forward_to_remote(pass, config, packet)
+             : pass.leg->peer_slot == kNoSlot ? forward_to_engine(pass, config, packet)
+                                              : forward_to_peer_leg(pass, config, packet);
   } else if (pass.now_ns < pass.worker->successor_end_time_ns) {
     action = forward_to_successor<Path>(pass, config, packet);
   }
-  if (action == XDP_TX && get_pending_count(ownership, Path) > 0) {
-    __sync_fetch_and_and(&pass.leg->ownership, ~(kCountMask * get_in_order_unit(Path)));
-  }
-  // The kernel orders an atomic operation after the earlier stores only if its result is used.
-  uint64_t previous = __sync_fetch_and_add(&pass.leg->ownership, -kKernelBusy);
-  hide_from_optimizer(previous);
+  unlock_leg<Path>(pass, ownership, action);
   return action;
 }
 

@@ -67,11 +67,15 @@ template <Direction Path>
   auto* const cpu_counters = find_element<KernelCounters>(&counters, 0);
   if (worker == nullptr || cpu_counters == nullptr) return XDP_DROP;
   const bool is_rtp = leg != nullptr;
-  const xdp_action action =
-      is_rtp ? forward_frame<Path>(
-                   {.context = context, .leg = leg, .worker = worker, .counters = cpu_counters, .slot = slot},
-                   forwarding, lease)
-             : XDP_PASS;
+  const xdp_action action = is_rtp ? forward_frame<Path>({.context = context,
+                                                          .leg = leg,
+                                                          .worker = worker,
+                                                          .counters = cpu_counters,
+                                                          .legs = &legs,
+                                                          .workers = &workers,
+                                                          .slot = slot},
+                                                         forwarding, lease)
+                                   : XDP_PASS;
   if (action != XDP_PASS) return action;
   FrameClass frame_class = classify_frame(context, forwarding, *worker, &legs);
   const bool is_in_stream = is_rtp && frame_class != FrameClass::other;

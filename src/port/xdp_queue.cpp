@@ -80,10 +80,7 @@ int XdpQueue::store_record(void* queue, void* data, std::size_t /*size*/) {
 void XdpQueue::release_frames(std::uint64_t frame_count) {
   for (; released_count_ < frame_count; ++released_count_, pending_records_.pop_front()) {
     const FrameRecord& record = pending_records_.front();
-    const std::atomic_ref ownership(legs_[record.slot].ownership);
-    for (std::uint64_t value = ownership;
-         !ownership.compare_exchange_weak(value, remove_pending_frame(value, record.direction));) {
-    }
+    release_pending_frame(legs_[record.slot], record.direction);
   }
 }
 

@@ -279,6 +279,60 @@ class KernelForwardingTest : public testing::TestWithParam<Variant> {
 
   void expect_same_output() { EXPECT_EQ(take_streams(kernel->harness), take_streams(*reference)); }
 
+  // `change_route` changes some of `legs`, and returns them.
+  void compare_irregular_traffic(const std::function<std::vector<SetLeg>()>& change_route) {
+    for (int round = 0; round < 3000 && !HasFailure(); ++round) {
+      SCOPED_TRACE(round);
+      if (draw_event(150)) {
+        submit_command(ExpectRepin{EngineIndex{0}});
+        for (Source& source : sources) send_irregular_packets(source);
+        const std::vector<SetLeg> changed_legs = change_route();
+        advance_time(5ms);
+        for (const SetLeg& leg : changed_legs) submit_command(leg);
+        advance_time(15ms);
+      }
+      if (draw_event(300)) {
+        submit_command(SetRole{false, epoch});
+        advance_time(draw_event(2) ? 600ms : 20ms);
+        start_epoch();
+      }
+      set_lease(draw_event(100) ? TimePoint::min() : TimePoint::max());
+      for (Source& source : sources) send_irregular_packets(source);
+      advance_time(20ms);
+      expect_same_output();
+    }
+    const Counters counters = reference->dataplane.get_counters();
+    EXPECT_GT(get_kernel_packet_count(), (counters.to_engine_packet_count + counters.to_remote_packet_count) / 2);
+    EXPECT_EQ(kernel->harness.dataplane.get_counters().drop_counts, counters.drop_counts);
+    submit_command(QueryLegStatistics{1, legs[1].slot});
+    const auto get_counts = [](const RelayHarness& relay) {
+      const LegStatistics statistics = relay.get_events<LegStatisticsReply>().at(0).statistics;
+      return std::tuple(statistics.received_packet_count, statistics.received_byte_count, statistics.lost_packet_count,
+                        statistics.sent_packet_count);
+    };
+    EXPECT_EQ(get_counts(kernel->harness), get_counts(*reference));
+  }
+
+  void expect_takeover_without_a_worker() {
+    exchange_audio(5);
+    submit_command(SetRole{false, epoch});
+    // As on a standby, which has seen only the rules and the mappings.
+    for (const SetLeg& leg : legs) {
+      submit_command(ClearLeg{leg.slot});
+      submit_command(leg);
+    }
+    for (const MappingProposal& proposal : reference->get_events<MappingProposal>()) {
+      submit_command(SetMapping{proposal.slot, proposal.mapping});
+    }
+    advance_time(20s);
+    for (Source& source : sources) source.header.sequence_number += 1000;
+    start_epoch();
+    const std::uint64_t initial_count = get_kernel_packet_count();
+    exchange_audio(500);
+    EXPECT_EQ(get_kernel_packet_count() - initial_count, 500 * sources.size());
+    expect_same_output();
+  }
+
   test::BridgeNamespace network;
   DataplaneConfig config = make_config();
   std::optional<KernelRelay> kernel;
@@ -290,43 +344,21 @@ class KernelForwardingTest : public testing::TestWithParam<Variant> {
   std::mt19937 random{GetParam().vlan_id + 1U};
 };
 
-INSTANTIATE_TEST_SUITE_P(Modes, KernelForwardingTest,
-                         testing::Values(Variant{port::XdpMode::native, 0}, Variant{port::XdpMode::generic, 100}),
-                         [](const auto& variant) { return boost::describe::enum_to_string(variant.param.mode, ""); });
+const auto kVariants = testing::Values(Variant{port::XdpMode::native, 0}, Variant{port::XdpMode::generic, 100});
+
+std::string get_variant_name(const testing::TestParamInfo<Variant>& variant) {
+  return boost::describe::enum_to_string(variant.param.mode, "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, KernelForwardingTest, kVariants, get_variant_name);
 
 TEST_P(KernelForwardingTest, EmitsTheSameBytesInTheSameOrderAsTheWorkers) {
-  for (int round = 0; round < 3000 && !HasFailure(); ++round) {
-    SCOPED_TRACE(round);
-    if (draw_event(150)) {
-      submit_command(ExpectRepin{EngineIndex{0}});
-      for (Source& source : sources) send_irregular_packets(source);
-      SetLeg& leg = legs[random() % legs.size()];
-      leg.pin_token = PinToken{to_underlying(leg.pin_token) + 1};
-      leg.sends_rtp_to_remote = !draw_event(8);
-      advance_time(5ms);
-      submit_command(leg);
-      advance_time(15ms);
-    }
-    if (draw_event(300)) {
-      submit_command(SetRole{false, epoch});
-      advance_time(draw_event(2) ? 600ms : 20ms);
-      start_epoch();
-    }
-    set_lease(draw_event(100) ? TimePoint::min() : TimePoint::max());
-    for (Source& source : sources) send_irregular_packets(source);
-    advance_time(20ms);
-    expect_same_output();
-  }
-  const Counters counters = reference->dataplane.get_counters();
-  EXPECT_GT(get_kernel_packet_count(), (counters.to_engine_packet_count + counters.to_remote_packet_count) / 2);
-  EXPECT_EQ(kernel->harness.dataplane.get_counters().drop_counts, counters.drop_counts);
-  submit_command(QueryLegStatistics{1, legs[1].slot});
-  const auto get_counts = [](const RelayHarness& relay) {
-    const LegStatistics statistics = relay.get_events<LegStatisticsReply>().at(0).statistics;
-    return std::tuple(statistics.received_packet_count, statistics.received_byte_count, statistics.lost_packet_count,
-                      statistics.sent_packet_count);
-  };
-  EXPECT_EQ(get_counts(kernel->harness), get_counts(*reference));
+  compare_irregular_traffic([&] {
+    SetLeg& leg = legs[random() % legs.size()];
+    leg.pin_token = PinToken{to_underlying(leg.pin_token) + 1};
+    leg.sends_rtp_to_remote = !draw_event(8);
+    return std::vector{leg};
+  });
 }
 
 TEST_P(KernelForwardingTest, PacketsThatTheKernelForwardsKeepACandidateFromBeingReported) {
@@ -358,25 +390,7 @@ TEST_P(KernelForwardingTest, LoadsWithoutALongVerification) {
   EXPECT_LT(std::ranges::max(instruction_counts), 40'000);
 }
 
-TEST_P(KernelForwardingTest, ResumesEveryStreamAfterATakeoverWithoutAWorker) {
-  exchange_audio(5);
-  submit_command(SetRole{false, epoch});
-  // As on a standby, which has seen only the rules and the mappings.
-  for (const SetLeg& leg : legs) {
-    submit_command(ClearLeg{leg.slot});
-    submit_command(leg);
-  }
-  for (const MappingProposal& proposal : reference->get_events<MappingProposal>()) {
-    submit_command(SetMapping{proposal.slot, proposal.mapping});
-  }
-  advance_time(20s);
-  for (Source& source : sources) source.header.sequence_number += 1000;
-  start_epoch();
-  const std::uint64_t initial_count = get_kernel_packet_count();
-  exchange_audio(500);
-  EXPECT_EQ(get_kernel_packet_count() - initial_count, 500 * sources.size());
-  expect_same_output();
-}
+TEST_P(KernelForwardingTest, ResumesEveryStreamAfterATakeoverWithoutAWorker) { expect_takeover_without_a_worker(); }
 
 TEST_P(KernelForwardingTest, StopsWithTheLeaseWhileTheWorkersArePaused) {
   exchange_audio(5);
@@ -614,6 +628,119 @@ TEST_P(KernelForwardingTest, StillSendsADigitThatItHasOvertaken) {
   EXPECT_EQ(kernel->harness.sent.to_engine.size(), 1U);
   ASSERT_EQ(kernel->harness.sent.to_remote.size(), 1U);
   EXPECT_EQ(kernel->harness.sent.to_remote[0].get_rtp_header().payload_type, kEventType);
+}
+
+// Two direct calls. The legs of the first belong to different workers, and those of the second to one.
+class DirectKernelForwardingTest : public KernelForwardingTest {
+ protected:
+  void SetUp() override {
+    legs[3] = make_leg(1022);
+    KernelForwardingTest::SetUp();
+    if (IsSkipped()) return;
+    std::erase_if(sources, [](const Source& source) { return source.is_engine; });
+    for (const std::size_t index : {0, 2}) {
+      for (const SetLeg& leg : connect_call(index)) submit_command(leg);
+    }
+  }
+
+  // Gives the call of `legs[index]` and the next leg a new direct token.
+  std::vector<SetLeg> connect_call(std::size_t index) {
+    connect_legs(legs[index], legs[index + 1], PinToken{to_underlying(legs[index].pin_token) + 1});
+    return {legs[index], legs[index + 1]};
+  }
+
+  // Returns whether the kernel has forwarded the next packet from the first leg. No worker runs.
+  bool is_forwarded_by_kernel() {
+    const std::uint64_t initial_count = get_kernel_packet_count();
+    inject_frame(make_frame(sources[0], make_audio(sources[0])));
+    return get_kernel_packet_count() > initial_count;
+  }
+
+  port::KernelForwarder& get_forwarder() { return *kernel->harness.port.get_kernel_forwarder(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Modes, DirectKernelForwardingTest, kVariants, get_variant_name);
+
+TEST_P(DirectKernelForwardingTest, EmitsTheSameBytesInTheSameOrderAsTheWorkers) {
+  compare_irregular_traffic([&] {
+    const std::size_t index = 2 * (random() % 2);
+    connect_call(index);
+    legs[index].sends_rtp_to_remote = !draw_event(8);
+    if (draw_event(2)) legs[index].peer->payload_types.add_payload_type(0, 97);
+    return std::vector{legs[index], legs[index + 1]};
+  });
+}
+
+TEST_P(DirectKernelForwardingTest, ResumesEveryStreamAfterATakeoverWithoutAWorker) {
+  expect_takeover_without_a_worker();
+}
+
+TEST_P(DirectKernelForwardingTest, RenumbersThePayloadType) {
+  legs[0].peer->payload_types.add_payload_type(0, 97);
+  submit_command(legs[0]);
+  exchange_audio(5);
+  EXPECT_TRUE(is_forwarded_by_kernel());
+  advance_time(20ms);
+  EXPECT_EQ(kernel->harness.sent.to_remote.back().get_rtp_header().payload_type, 97);
+  expect_same_output();
+}
+
+TEST_P(DirectKernelForwardingTest, SendsNothingToAnotherCallOnThePeersSlot) {
+  exchange_audio(5);
+  // That call's stream would accept the packet.
+  SetLeg other_leg = make_leg(4);
+  connect_legs(other_leg, legs[1], PinToken{5});
+  for (const SetLeg& leg : {other_leg, legs[1]}) submit_command(leg);
+  Source other_source{&other_leg, false, sources[0].header};
+  for (int round = 0; round < 3; ++round, advance_time(20ms)) {
+    other_source.header.timestamp = sources[0].header.timestamp;
+    inject_frame(make_frame(other_source, make_audio(other_source)));
+  }
+  sources[0].header.sequence_number = other_source.header.sequence_number;
+  EXPECT_FALSE(is_forwarded_by_kernel());
+  advance_time(20ms);
+  EXPECT_EQ(kernel->harness.get_drop_count(DropReason::stale_pin), 1U);
+}
+
+TEST_P(DirectKernelForwardingTest, NeedsThePermissionOfThePeersWorker) {
+  exchange_audio(5);
+  get_forwarder().get_worker(1).permission = 0;
+  EXPECT_FALSE(is_forwarded_by_kernel());
+}
+
+TEST_P(DirectKernelForwardingTest, StaysBehindAFrameThatWaitsForThePeersWorker) {
+  exchange_audio(5);
+  // A digit on a second SSRC leaves no gap in the audio's sequence numbers.
+  inject_frame(make_frame(sources[0], test::make_rtp({true, kEventType, 1, 0, Ssrc{10}}, Frame{7, 0x80, 0, 160})));
+  kernel->harness.dataplane.poll_worker(0);
+  EXPECT_FALSE(is_forwarded_by_kernel());
+  advance_time(20ms);
+  exchange_audio(5);
+  EXPECT_TRUE(is_forwarded_by_kernel());
+}
+
+TEST_P(DirectKernelForwardingTest, DropsQueuedAudioThatItHasOvertaken) {
+  exchange_audio(5);
+  take_streams(kernel->harness);
+  kernel->set_lease(epoch, TimePoint::min());
+  EXPECT_FALSE(is_forwarded_by_kernel());
+  kernel->set_lease(epoch, TimePoint::max());
+  kernel->harness.dataplane.poll_worker(0);
+  kernel->overload_worker(1);
+  sources[0].header.timestamp += 160;
+  EXPECT_TRUE(is_forwarded_by_kernel());
+  advance_time(20ms);
+  ASSERT_EQ(kernel->harness.sent.to_remote.size(), 1U);
+  EXPECT_EQ(kernel->harness.sent.to_remote[0].get_rtp_header().sequence_number, sources[0].header.sequence_number);
+}
+
+TEST_P(DirectKernelForwardingTest, PassesPacketsToTheSuccessorUnchanged) {
+  exchange_audio(5);
+  submit_command(SetRole{false, epoch, kPeer.mac});
+  exchange_audio(1);
+  EXPECT_EQ(get_forwarder().get_kernel_counters().to_successor_frame_count, sources.size());
+  for (RelayHarness* relay : relays) std::ranges::sort(relay->sent.to_peer);
+  EXPECT_EQ(kernel->harness.sent.to_peer, reference->sent.to_peer);
 }
 
 }  // namespace

@@ -56,6 +56,15 @@ inline SetLeg make_leg(std::uint32_t slot) {
           .pin_token = PinToken{1 + slot}};
 }
 
+// Makes the two legs a direct call.
+inline void connect_legs(SetLeg& first, SetLeg& second, PinToken token) {
+  first.peer = {second.slot};
+  second.peer = {first.slot};
+  second.first_slot = first.slot;
+  second.leg_index = 1;
+  first.pin_token = second.pin_token = token;
+}
+
 // Returns packet `index` of a PCMU stream with a ptime of 20 ms.
 inline Frame make_rtp(std::uint16_t index, Ssrc ssrc = Ssrc{9}) {
   return test::make_rtp({.sequence_number = index, .timestamp = index * 160U, .ssrc = ssrc},

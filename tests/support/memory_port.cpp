@@ -72,6 +72,8 @@ class MemoryPort::MemoryQueue final : public Queue {
 
   bool has_pending_frames() const { return !pending_frames_.empty(); }
 
+  bool take_wake_request() { return std::exchange(is_woken_, false); }
+
  private:
   void update_descriptor() const {
     if (!event_) return;
@@ -105,6 +107,11 @@ void MemoryPort::inject_frame(Bytes frame) {
 bool MemoryPort::has_pending_frames() const {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(queues_, &MemoryQueue::has_pending_frames);
+}
+
+bool MemoryPort::take_wake_request(std::size_t queue_index) {
+  const std::scoped_lock lock(mutex_);
+  return queues_.at(queue_index)->take_wake_request();
 }
 
 std::vector<MemoryPort::Frame> MemoryPort::take_transmitted_frames() {

@@ -23,6 +23,8 @@ class MemoryPort final : public Port {
   // Makes a copy of `frame` arrive on the queue that the steering rule selects.
   void inject_frame(Bytes frame);
   bool has_pending_frames() const;
+  // Returns whether wake() was called on that queue since the previous call, for a test that polls without waiting.
+  bool take_wake_request(std::size_t queue_index);
   // Runs `action` at the start of the next receive_frames(), as a concurrent thread might. Not thread-safe.
   void run_before_next_receive(std::function<void()> action) { receive_action_ = std::move(action); }
 
