@@ -266,6 +266,7 @@ components:
         service: {$ref: "#/components/schemas/Service"}
         cost: {type: integer, minimum: 1, maximum: 1000000}
         priority: {enum: [normal, emergency]}
+        route: {enum: [auto, engine], description: "With auto, a bridge that needs no service gets no engine."}
         request_order: {type: integer, minimum: 0, maximum: 18446744073709551615}
     LegFields:
       type: object
@@ -325,6 +326,8 @@ components:
         service: {$ref: "#/components/schemas/Service"}
         cost: {type: integer}
         priority: {enum: [normal, emergency]}
+        route: {enum: [auto, engine]}
+        direct: {type: boolean, description: The media goes from leg to leg. The engine is then null.}
         request_order: {type: integer}
         age_ms: {type: integer}
         engine_error: {type: string, description: Present while the call has no audio because its engine refuses it.}
@@ -393,6 +396,7 @@ components:
         feature_level: {type: integer, description: Every voter of the group runs a release of at least this level.}
         serving: {type: boolean, description: This relay is the active and forwards media.}
         call_count: {type: integer}
+        direct_call_count: {type: integer}
         unpinned_call_count: {type: integer}
         free_slot_count: {type: integer, description: Free virtual port pairs.}
         admissible_cost: {type: integer, description: Cost units still available to calls of normal priority.}

@@ -28,6 +28,7 @@ constexpr std::size_t kMaxFormatParametersLength = 256;
 // Indexed by the values of the corresponding fields.
 constexpr std::array<std::string_view, 3> kServiceNames = {"echo", "bridge", "prompt"};
 constexpr std::array<std::string_view, 2> kPriorityNames = {"normal", "emergency"};
+constexpr std::array<std::string_view, 2> kRouteNames = {"auto", "engine"};
 
 const sdp::CodecInfo& read_codec(const Field& field) {
   if (const sdp::CodecInfo* codec = sdp::find_codec(field.get_text())) return *codec;
@@ -144,7 +145,7 @@ void read_service(const Field& object, bool is_new, proto::Service& service) {
 
 void read_call(const Field& object, proto::Call& call) {
   const bool is_new = call.legs().empty();
-  object.check_keys({"legs", "service", "cost", "priority", "request_order"});
+  object.check_keys({"legs", "service", "cost", "priority", "route", "request_order"});
   if (const auto field = object.find_member("legs", is_new)) {
     const int leg_count = field->read_array_size(is_new ? kMaxLegCount : call.legs_size());
     for (int index = 0; index < leg_count; ++index) {
@@ -154,6 +155,7 @@ void read_call(const Field& object, proto::Call& call) {
   if (const auto field = object.find_member("service", is_new)) read_service(*field, is_new, *call.mutable_service());
   if (const auto field = object.find_member("cost")) call.set_cost(field->read_integer(1, kMaxCost));
   if (const auto field = object.find_member("priority")) call.set_is_emergency(field->read_choice(kPriorityNames) == 1);
+  if (const auto field = object.find_member("route")) call.set_requires_engine(field->read_choice(kRouteNames) == 1);
   if (const auto field = object.find_member("request_order")) {
     call.set_request_order(field->read_integer(0, UINT64_MAX));
   }
@@ -253,6 +255,8 @@ json::object format_call(const control::CallRecord& record) {
                        {"engine_parameters", call.service().engine_parameters()}};
   object["cost"] = call.cost();
   object["priority"] = kPriorityNames[call.is_emergency() ? 1 : 0];
+  object["route"] = kRouteNames[call.requires_engine() ? 1 : 0];
+  object["direct"] = record.is_direct;
   if (call.has_request_order()) object["request_order"] = call.request_order();
   object["age_ms"] = record.age / 1ms;
   if (record.engine_error) object["engine_error"] = *record.engine_error;

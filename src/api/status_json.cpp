@@ -129,6 +129,7 @@ json::object format_status(const RelayStatus& status, const std::vector<RelayDes
           {"feature_level", to_underlying(status.feature_level)},
           {"serving", status.control.is_serving},
           {"call_count", status.control.call_count},
+          {"direct_call_count", status.control.direct_call_count},
           {"unpinned_call_count", status.control.unpinned_call_count},
           {"free_slot_count", status.control.free_slot_count},
           {"admissible_cost", status.control.admissible_cost},

@@ -39,7 +39,8 @@ bool AcceptanceQueue::complete_response(WaitingResponse& response, RefusalFinder
   const rules::Rule* rule = table_.find_rule(*pending.call_key);
   if (rule == nullptr) return true;
   wait.follow_call(*rule);
-  const auto verdict = wait.find_verdict(*rule, /*is_setup=*/rule->version == 1, sessions_, find_refusal, now);
+  const bool needs_first_engine = rule->version == 1 && !rule->is_direct();
+  const auto verdict = wait.find_verdict(*rule, needs_first_engine, sessions_, find_refusal, now);
   if (!verdict) return false;
   CallRecord& call = pending.response.calls.front();
   update_engine_name(table_, *rule, call);

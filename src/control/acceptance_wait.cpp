@@ -12,11 +12,11 @@ void AcceptanceWait::follow_call(const rules::Rule& rule) {
   if (std::exchange(pin_, rule.pin) != rule.pin) revision_ = rule.revision;
 }
 
-std::optional<AcceptanceWait::Verdict> AcceptanceWait::find_verdict(const rules::Rule& rule, bool is_setup,
+std::optional<AcceptanceWait::Verdict> AcceptanceWait::find_verdict(const rules::Rule& rule, bool needs_first_engine,
                                                                     const EngineSessions& sessions,
                                                                     RefusalFinder find_refusal, TimePoint now) {
   // An update does not wait for an engine that is down, because its call needs a new one anyway.
-  const bool lacks_engine = is_setup && !sessions.has_live_engine(pin_);
+  const bool lacks_engine = needs_first_engine && !sessions.has_live_engine(pin_);
   if (!lacks_engine) {
     if (sessions.awaits_receipt(pin_, revision_)) return std::nullopt;
     if (!sessions.is_pending(pin_)) return Verdict{};
@@ -32,6 +32,7 @@ std::optional<AcceptanceWait::Verdict> AcceptanceWait::find_verdict(const rules:
 void update_engine_name(const rules::RuleTable& table, const rules::Rule& rule, CallRecord& call) {
   const std::string_view name =
       rule.pin.is_set() ? table.get_engine(rule.pin.engine).record.name() : std::string_view();
+  call.is_direct = rule.is_direct() && !rule.pin.is_set();
   if (name == call.engine_name) return;
   call.engine_name = name;
   call.engine_error.reset();

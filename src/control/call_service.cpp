@@ -93,7 +93,7 @@ void CallService::revert_change(const rules::Rule& rule, const proto::UndoRecord
   } else {
     UpdateCall update{.call = rules::parse_call_description(undo.previous_call())};
     update.claims = list_restoring_claims(rule, update.call);
-    update_rule(rule, update, admit_call(update.call, &rule).value_or(rules::Pin{}), &undo);
+    update_rule(rule, update, select_route(update.call, &rule).value_or(Route{}), &undo);
   }
   for (const proto::UndoRecord::DetachedLeg& leg : undo.detached_legs()) reattach_leg(leg);
 }
@@ -109,7 +109,7 @@ void CallService::reattach_leg(const proto::UndoRecord::DetachedLeg& detached) {
   apply_endpoint_claim(table_, *rule, leg, leg, EndpointClaim::wait, *state.mutable_legs(index));
   state.mutable_legs(index)->set_is_unconfirmed(leg.is_unconfirmed);
   state.set_version(rule->version + kRollbackVersionStep);
-  put_rule(std::move(state), call, rule->pin, Fingerprint::none);
+  put_rule(std::move(state), call, {rule->pin, rule->direct_token}, Fingerprint::none);
 }
 
 PendingResponse CallService::execute(const CreateCall& request) {
@@ -132,14 +132,15 @@ PendingResponse CallService::execute(const CreateCall& request) {
   }
   if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
   if (!has_standby_) return {.response = make_no_standby()};
-  if (has_media_outage_) return {.response = make_media_outage_refusal()};
+  const bool is_direct = can_be_direct(call, nullptr);
+  if (has_media_outage_ && !is_direct) return {.response = make_media_outage_refusal()};
   if (config_.max_packet_rate != 0 && !call.is_emergency &&
-      table_.get_packet_rate() + rules::compute_packet_rate(call.legs) > config_.max_packet_rate) {
+      table_.get_packet_rate() + rules::compute_packet_rate(call.legs, is_direct) > config_.max_packet_rate) {
     return {.response = make_failure(Outcome::overloaded, "the call would exceed media.max_packet_rate, which is {}",
                                      config_.max_packet_rate)};
   }
-  const std::optional<rules::Pin> pin = admit_call(call, nullptr);
-  if (!pin) return {.response = make_no_capacity(call)};
+  const std::optional<Route> route = select_route(call, nullptr);
+  if (!route) return {.response = make_no_capacity(call)};
 
   if (!orphan_streams_.skip_used_slots(call)) {
     return {.response = make_failure(Outcome::no_ports, "every virtual port is in use or in quarantine")};
@@ -158,7 +159,9 @@ PendingResponse CallService::execute(const CreateCall& request) {
   state.set_creation_time_us(state_.get_time().count());
   state.set_service_start_time_us(state_.get_time().count());
   ++counters_.created_call_count;
-  PendingResponse result = put_rule(std::move(state), call, *pin, request.fingerprint);
+  PendingResponse result = put_rule(std::move(state), call, *route, request.fingerprint);
+  // No engine can refuse it, but the lack of a fence still can.
+  if (is_direct && !responses_.is_holding()) result.undo.reset();
   if (may_be_copy) {
     challenge_holders(state_, *table_.find_rule(call.get_id()), {EndpointClaim::wait, EndpointClaim::wait});
   }
@@ -195,16 +198,18 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   if (auto failure = request.offered_call ? check_endpoints(*request.offered_call, rule) : std::nullopt) {
     return {.response = std::move(*failure)};
   }
-  const std::optional<rules::Pin> pin = admit_call(call, rule);
-  if (!pin) return {.response = make_no_capacity(call)};
   const std::optional<UpdateCall> swapped = prefer_held_endpoint(table_, *rule, request);
   const UpdateCall& update = swapped ? *swapped : request;
-  PendingResponse result = update_rule(*rule, update, *pin);
+  if (has_media_outage_ && rule->is_direct() && update.call.needs_engine)
+    return {.response = make_media_outage_refusal()};
+  const std::optional<Route> route = select_route(update.call, rule);
+  if (!route) return {.response = make_no_capacity(call)};
+  PendingResponse result = update_rule(*rule, update, *route);
   challenge_holders(state_, *rule, update.claims);
   return result;
 }
 
-PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin,
+PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCall& request, Route route,
                                          const proto::UndoRecord* undo) {
   const rules::CallDescription& call = request.call;
   proto::PutRule state;
@@ -229,11 +234,13 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
   }
   const GroupTime previous_service_start_time = rule.service_start_time;
   std::string previous_call(rule.call.get_bytes());
-  PendingResponse result = put_rule(std::move(state), call, pin, request.fingerprint);
+  PendingResponse result = put_rule(std::move(state), call, route, request.fingerprint);
   result.undo->set_previous_call(std::move(previous_call));
   result.undo->set_previous_service_start_time_us(previous_service_start_time.count());
-  // An engine that refuses the call would then refuse it without the update, too.
-  if (serialize_media_settings(previous) == serialize_media_settings(next)) result.undo.reset();
+  // With the same settings, an engine that refuses its call would refuse it without the update, too.
+  const bool is_refusable =
+      rule.is_direct() ? rule.pin.is_set() : serialize_media_settings(previous) != serialize_media_settings(next);
+  if (!is_refusable) result.undo.reset();
   result.response.calls.front().description = call.serialized.get_bytes();
   result.waits_for_drain |= releases_endpoint && request.waits_for_drain;
   return result;
@@ -434,6 +441,23 @@ const rules::Rule* CallService::find_newer_holder(const rules::CallDescription& 
   return nullptr;
 }
 
+bool CallService::can_be_direct(const rules::CallDescription& call, const rules::Rule* rule) const {
+  const bool is_enabled = config_.allows_direct_calls && feature_level_ >= FeatureLevel::release_0_3;
+  return !call.needs_engine && (is_enabled || (rule != nullptr && rule->is_direct()));
+}
+
+std::optional<CallService::Route> CallService::select_route(const rules::CallDescription& call,
+                                                            const rules::Rule* rule) {
+  const PinToken direct_token = rule != nullptr ? rule->direct_token : PinToken::none;
+  if (can_be_direct(call, rule)) {
+    // An earlier token could match an anchor that an engine's uncommitted first packet has already passed.
+    return Route{.direct_token = direct_token != PinToken::none ? direct_token : tokens_.generate_pin_token()};
+  }
+  // To the engines, a direct call is a new one.
+  const std::optional<rules::Pin> pin = admit_call(call, direct_token != PinToken::none ? nullptr : rule);
+  return pin ? std::optional(Route{*pin, direct_token}) : std::nullopt;
+}
+
 std::optional<rules::Pin> CallService::admit_call(const rules::CallDescription& call, const rules::Rule* rule) {
   if (rule != nullptr) {
     if (!rule->pin.is_set() || call.cost <= rule->cost) return rule->pin;
@@ -471,11 +495,12 @@ bool CallService::renew_allowance(const rules::CallDescription& call, bool may_u
   return true;
 }
 
-PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin,
+PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDescription& call, Route route,
                                       Fingerprint fingerprint) {
   const LegSlot first_slot{state.legs(0).slot()};
-  state.set_engine(to_underlying(pin.engine));
-  state.set_pin_token(to_underlying(pin.token));
+  state.set_engine(to_underlying(route.pin.engine));
+  state.set_pin_token(to_underlying(route.pin.token));
+  state.set_direct_token(to_underlying(route.direct_token));
   state_.put_rule(state, call);
   if (fingerprint != Fingerprint::none) state_.add_tombstone(to_underlying(fingerprint));
   const rules::Rule& rule = *table_.find_rule(first_slot);
@@ -547,7 +572,8 @@ CallRecord CallService::summarize_call(const rules::Rule& rule) const {
   CallRecord record{.id = std::string(rule.get_id()),
                     .version = rule.version,
                     .age = std::max(state_.get_time() - rule.creation_time, GroupTime{})};
-  if (rule.pin.is_set()) record.engine_name = table_.get_engine(rule.pin.engine).record.name();
+  record.is_direct = rule.is_direct();
+  if (rule.pin.is_set() && !rule.is_direct()) record.engine_name = table_.get_engine(rule.pin.engine).record.name();
   for (const rules::Leg& leg : rule.legs) {
     record.legs.push_back({config_.virtual_endpoints.get_endpoint(leg.slot), leg.ssrc, leg.is_detached});
   }

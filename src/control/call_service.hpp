@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "common/feature_level.hpp"
 #include "control/engine_links.hpp"
 #include "control/orphan_streams.hpp"
 #include "control/token_generator.hpp"
@@ -31,6 +32,7 @@ class CallService {
   void handle_idle_leg(const dataplane::LegIdle& report, TimePoint now);
 
   void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
+  void set_feature_level(FeatureLevel level) { feature_level_ = level; }
   void set_has_media_outage(bool has_media_outage) { has_media_outage_ = has_media_outage; }
 
  private:
@@ -40,6 +42,12 @@ class CallService {
     std::uint32_t cost = 0;
     std::uint64_t placement_version = 0;
     GroupTime expiry_time = GroupTime::min();
+  };
+
+  // With both members set, the call is direct until the engine has accepted it.
+  struct Route {
+    rules::Pin pin;
+    PinToken direct_token = PinToken::none;
   };
 
   PendingResponse execute(const CreateCall& request);
@@ -55,14 +63,18 @@ class CallService {
   // Returns a call with a higher request_order that holds `endpoint`, which `leg` of `call` names.
   const rules::Rule* find_newer_holder(const rules::CallDescription& call, const rules::LegDescription& leg,
                                        Endpoint endpoint) const;
+  // `rule` is the present state of `call`, if any.
+  bool can_be_direct(const rules::CallDescription& call, const rules::Rule* rule) const;
+  // Returns nothing if `call` needs an engine that it does not have, and none can take it.
+  std::optional<Route> select_route(const rules::CallDescription& call, const rules::Rule* rule);
   // Returns a pin with room for `call`, which is that of `rule` if possible.
   std::optional<rules::Pin> admit_call(const rules::CallDescription& call, const rules::Rule* rule);
   // Returns false if a call of `cost` cannot be admitted.
   bool renew_allowance(const rules::CallDescription& call, bool may_use_reserve);
-  PendingResponse put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin,
+  PendingResponse put_rule(proto::PutRule state, const rules::CallDescription& call, Route route,
                            Fingerprint fingerprint);
   // `undo` is set if `request` undoes the last update.
-  PendingResponse update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin,
+  PendingResponse update_rule(const rules::Rule& rule, const UpdateCall& request, Route route,
                               const proto::UndoRecord* undo = nullptr);
   // Does nothing if the leg's call has changed since it was detached.
   void reattach_leg(const proto::UndoRecord::DetachedLeg& detached);
@@ -90,6 +102,7 @@ class CallService {
   Counters& counters_;
   bool has_standby_ = false;
   bool has_media_outage_ = false;
+  FeatureLevel feature_level_{};
   Allowance allowance_;
   OrphanStreams orphan_streams_{state_};
   // Each leg's latest report since idle_legs_start_time_.

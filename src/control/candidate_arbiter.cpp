@@ -93,6 +93,8 @@ std::optional<dataplane::CheckHolder> select_candidate(const dataplane::Candidat
   proto::PutRule command;
   rules::encode_rule(*rule, command);
   if (is_swap) command.set_version(rule->version + 1);
+  // The call is then unpinned, and gets an engine like any other such call.
+  if (call.needs_engine) command.clear_direct_token();
   proto::LegState& leg_state = *command.mutable_legs(index);
   apply_endpoint_claim(table, *rule, rule->legs[index], leg, EndpointClaim::take, leg_state);
   // The report says nothing about the RTCP endpoint.

@@ -34,6 +34,10 @@ struct Config {
   // How long a new call waits for a standby, or for quota from a shared pool, before it is refused.
   Duration admission_timeout = 500ms;
 
+  // A bridge that needs no service gets no engine. Turn it off only if every call must pass an engine, which costs
+  // over ten times the CPU time. See journal/direct-calls.md.
+  bool allows_direct_calls = true;
+
   // The packets per second that a relay can forward, as RuleTable::get_packet_rate counts them. 0: no limit.
   std::uint64_t max_packet_rate = 0;
 

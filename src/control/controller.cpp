@@ -24,6 +24,8 @@ constexpr GroupTime kSwitchoverDelayAfterRepin = 100ms;
 constexpr Duration kDrainDelayAfterSwitchover = 250ms;
 // Standbys learn of a commit from the next entry, or from a message of its own if no entry follows within this time.
 constexpr Duration kCommitNoticeDelay = 2ms;
+// Like the time after which the silence of all engines is an outage.
+constexpr Duration kFenceTimeout = 1s;
 // Bounds the size of a log entry.
 constexpr std::size_t kMaxCommandsPerEntry = 4096;
 
@@ -113,6 +115,10 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   if (const auto* report = std::get_if<dataplane::LegIdle>(&event);
       report != nullptr && now >= responses_.get_last_delay_time(now) + config_.idle_timeout) {
     executor_->calls.handle_idle_leg(*report, now);
+  }
+  if (const auto* report = std::get_if<dataplane::FenceConfirmed>(&event);
+      report != nullptr && report->epoch == assignment_.epoch) {
+    responses_.resume_responses(now);
   }
   if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event); reply != nullptr && dataplane_role_.is_active &&
                                                                       reply->sequence_number >= first_active_probe_ &&
@@ -224,6 +230,7 @@ void Controller::start_serving(TimePoint now) {
   append_transaction(now);
   advance_time(now);
   active_ = std::make_unique<ActiveState>(*this);
+  active_->inherits_direct_calls = get_table().get_direct_call_count() > 0;
   state_.continue_group_time();
   state_.advance_revision(rules::get_first_revision(assignment_.epoch));
   active_->outages.begin_epoch(/*has_lost_changes=*/assignment_.needs_merge, assignment_.feature_level);
@@ -319,12 +326,7 @@ void Controller::supervise_engines(TimePoint now) {
 
   const rules::RuleTable& table = state_.get_table();
   const placement::CapacityPlan plan(table.get_engines());
-  // Without an engine nothing can confirm the fence, and the previous active has nothing to forward.
-  if (!table.has_live_engine()) responses_.resume_responses(now);
-  if (responses_.is_holding() && executor_->engines.has_media_outage()) {
-    responses_.refuse_held_responses({.outcome = Outcome::overloaded,
-                                      .message = "the outcome is unknown, because no engine answers the new active"});
-  }
+  if (responses_.is_holding()) check_fence(now);
   std::uint64_t load = table.get_unpinned_calls().load + waiting_requests_.size();
   for (const rules::Engine& engine : table.get_engines()) load += engine.calls.load;
   proto::Demand demand;
@@ -335,6 +337,20 @@ void Controller::supervise_engines(TimePoint now) {
   demand.set_engine_count(plan.get_engine_count());
   if (get_repin_batch_time() != TimePoint::max()) engine_links_.defer_activation();
   engine_links_.finish_round(demand, probe_interval, !waiting_requests_.empty());
+}
+
+void Controller::check_fence(TimePoint now) {
+  // The previous active then has nothing to forward.
+  if (!get_table().has_live_engine() && !active_->inherits_direct_calls) return responses_.resume_responses(now);
+  effects_.send_to_dataplane(dataplane::CheckFence{});
+  if (!is_fence_overdue(now)) return;
+  responses_.refuse_held_responses(
+      {.outcome = Outcome::overloaded, .message = "the outcome is unknown, because no engine answers the new active"});
+}
+
+bool Controller::is_fence_overdue(TimePoint now) const {
+  if (get_table().has_live_engine()) return executor_->engines.has_media_outage();
+  return dataplane_role_.is_active && now >= activation_time_ + kFenceTimeout;
 }
 
 TimePoint Controller::get_repin_batch_time() const {
@@ -363,7 +379,7 @@ void Controller::append_repin_batch(TimePoint now) {
 
 void Controller::commit_mapping(const dataplane::MappingProposal& proposal) {
   const rules::Rule* rule = state_.get_table().find_rule(proposal.slot);
-  if (proposal.epoch != assignment_.epoch || rule == nullptr || rule->pin.token != proposal.pin_token ||
+  if (proposal.epoch != assignment_.epoch || rule == nullptr || rule->get_source_token() != proposal.pin_token ||
       rule->get_leg(proposal.slot).ssrc != proposal.ssrc || replica_.is_backlogged()) {
     return;
   }

@@ -57,6 +57,7 @@ class Controller {
     TentativeChanges tentative_changes;
     OutageMonitor outages;
     rules::Revision committed_revision = 0;
+    bool inherits_direct_calls = false;
     // What arrived during a switchover and would change the table. It is handled if the switchover is canceled.
     std::vector<std::pair<ConnectionId, proto::EngineMessage>> deferred_messages;
   };
@@ -84,6 +85,9 @@ class Controller {
   Duration get_round_interval() const;
   void run_round(TimePoint now);
   void supervise_engines(TimePoint now);
+  // These two are for the time in which the previous active may not be fenced.
+  void check_fence(TimePoint now);
+  bool is_fence_overdue(TimePoint now) const;
   // Returns `assignment`, without its switchover if that has to wait.
   failover::Assignment defer_switchover(failover::Assignment assignment);
   TimePoint get_repin_batch_time() const;

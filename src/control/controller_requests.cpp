@@ -59,6 +59,7 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
 
   if (active_->tentative_changes.defer_request(request)) return true;
   executor_->calls.set_has_standby(replica_.has_standby());
+  executor_->calls.set_feature_level(assignment_.feature_level);
   executor_->calls.set_has_media_outage(executor_->engines.has_media_outage());
   PendingResponse pending = executor_->calls.execute_request(request.request);
   const Outcome outcome = pending.response.outcome;
@@ -95,7 +96,7 @@ void Controller::decide_tentative_changes(TimePoint now) {
   auto [responses, requests] = active_->tentative_changes.decide_changes(
       {.committed_revision = active_->committed_revision,
        .is_fenced = !responses_.is_holding(),
-       .has_media_outage = executor_->engines.has_media_outage()},
+       .is_fence_overdue = is_fence_overdue(now)},
       [&](const rules::Rule& rule) { return find_final_refusal(rule, now); },
       std::bind_front(&CallService::revert_change, &executor_->calls), now);
   for (PendingResponse& pending : responses) submit_response(std::move(pending));

@@ -7,6 +7,7 @@ Status Controller::get_status() const {
   const rules::RuleTable& table = state_.get_table();
   Status status{.is_serving = dataplane_role_.is_active,
                 .call_count = table.get_call_count(),
+                .direct_call_count = table.get_direct_call_count(),
                 .unpinned_call_count = table.get_unpinned_calls().rules.size(),
                 .free_slot_count = table.get_slots().get_free_count(),
                 .admissible_cost =

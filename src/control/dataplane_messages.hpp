@@ -130,6 +130,9 @@ struct SendProbes {
   std::uint64_t sequence_number = 0;
 };
 
+// Sent in each probe round until the previous active is known to be fenced. FenceConfirmed may answer it.
+struct CheckFence {};
+
 // Always answered by LegStatisticsReply.
 struct QueryLegStatistics {
   std::uint64_t query_id = 0;
@@ -175,7 +178,7 @@ struct ControlDatagram {
 
 using Command = std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole, PrefaultFramePool,
                              SetGroupClock, Barrier, SendProbes, QueryLegStatistics, ControlDatagram, SetDrainedEngines,
-                             CheckHolder>;
+                             CheckHolder, CheckFence>;
 
 // Asks for a new anchor or checkpoint to be committed. SetMapping answers it, unless `epoch`, `ssrc` or `pin_token`
 // is no longer current; then a SetRole, ClearLeg or SetLeg is on its way.
@@ -295,7 +298,13 @@ struct HigherEpochSeen {
   Epoch epoch{};
 };
 
+// The next hop of an SBC has answered a frame of `epoch`, which a guard passes only once it knows that epoch.
+struct FenceConfirmed {
+  Epoch epoch{};
+};
+
 using Event = std::variant<MappingProposal, BarrierReached, ProbeReply, LegIdle, SourceConfirmed, LegStatisticsReply,
-                           HigherEpochSeen, OrphanPacket, NextHopDelay, ControlDatagram, CandidateHeard, WrongSource>;
+                           HigherEpochSeen, OrphanPacket, NextHopDelay, ControlDatagram, CandidateHeard, WrongSource,
+                           FenceConfirmed>;
 
 }  // namespace pomona::dataplane

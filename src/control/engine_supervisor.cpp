@@ -192,6 +192,7 @@ std::size_t EngineSupervisor::execute_planned_moves(std::size_t max_leg_count, T
     const auto& [previous_pin, slot, index] = planned_moves_.front();
     const rules::Rule* rule = table.find_rule(slot);
     if (rule == nullptr || rule->pin != previous_pin || rule->get_first_slot() != slot) continue;
+    if (!previous_pin.is_set() && rule->is_direct()) continue;
     // After a false failure, the remaining calls already have audio again.
     if (previous_pin.is_set() && health_.is_recovering(table.get_engine(previous_pin.engine))) continue;
     if (index) {

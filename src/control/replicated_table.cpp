@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/candidate_arbiter.hpp"
+#include "rules/direct_route.hpp"
 #include "rules/snapshot.hpp"
 
 namespace pomona::control {
@@ -29,6 +30,13 @@ std::chrono::seconds get_idle_timeout(const Config& config, const rules::Rule& r
     return leg.direction == proto::SENDRECV && leg.remote.is_specified();
   });
   return expects_media || rule.liveness == proto::LIVENESS_MAY_HAVE_ENDED ? config.idle_timeout : config.hold_timeout;
+}
+
+std::optional<dataplane::PeerLeg> find_peer_leg(const rules::Rule& rule, int index) {
+  if (!rule.is_direct()) return std::nullopt;
+  const auto map =
+      rule.maps_payload_types ? rules::map_payload_types(rules::parse_call(rule.call), index) : std::nullopt;
+  return dataplane::PeerLeg{rule.legs[index ^ 1].slot, map.value_or(PayloadTypeMap{})};
 }
 
 }  // namespace
@@ -139,10 +147,11 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
         .payload_types = leg.payload_types,
         .remote_payload_types = leg.remote_payload_types,
         .ptime_ms = leg.ptime_ms,
-        .pin_token = rule.pin.token,
+        .pin_token = rule.get_source_token(),
         .engine = rule.pin.engine,
         .idle_timeout_s = static_cast<std::uint32_t>(idle_timeout.count()),
         .awaits_source = leg.is_unconfirmed,
+        .peer = find_peer_leg(rule, leg_index),
     });
     set_candidates(rule, leg_index++, std::get<dataplane::SetLeg>(command));
   }

@@ -164,7 +164,7 @@ struct CallRecord {
   std::string id;
   // Starts at 1 and increases with every UpdateCall.
   std::uint32_t version = 0;
-  // Empty while the call is unpinned.
+  // Empty while the call is direct or unpinned.
   std::string engine_name;
   // Why that engine refuses the call.
   std::optional<std::string> engine_error;
@@ -172,6 +172,7 @@ struct CallRecord {
   std::vector<RecordingRecord> recordings;
   Duration age{};
   boost::container::static_vector<LegRecord, kMaxLegCount> legs;
+  bool is_direct = false;
 };
 
 struct Response {

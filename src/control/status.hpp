@@ -61,6 +61,7 @@ struct Status {
   // True on an active that has committed its first entry and forwards.
   bool is_serving = false;
   std::uint64_t call_count = 0;
+  std::uint64_t direct_call_count = 0;
   std::uint64_t unpinned_call_count = 0;
   std::uint64_t free_slot_count = 0;
   // Cost units that admission would still give to calls of normal priority.

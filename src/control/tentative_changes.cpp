@@ -103,10 +103,12 @@ std::optional<TentativeChanges::Decision> TentativeChanges::find_decision(Change
   const bool is_setup = change.undo.previous_call().empty();
   // The response would be held, and refused if the outage lasts. A refused setup must not leave a call.
   if (is_setup && !group.is_fenced) {
-    if (!group.has_media_outage) return std::nullopt;
+    if (!group.is_fence_overdue) return std::nullopt;
     return Decision{Response{.outcome = Outcome::no_capacity, .message = "no engine answers the new active"}};
   }
-  const auto verdict = change.wait.find_verdict(rule, is_setup, sessions_, find_refusal, now);
+  // The only tentative update of a direct call is its move to an engine.
+  const bool needs_first_engine = is_setup != rule.is_direct();
+  const auto verdict = change.wait.find_verdict(rule, needs_first_engine, sessions_, find_refusal, now);
   if (!verdict) return std::nullopt;
   if (!verdict->error || is_earlier_failure(change.undo, *verdict->error))
     return Decision{.engine_error = verdict->error};

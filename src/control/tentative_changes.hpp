@@ -20,8 +20,8 @@ class TentativeChanges {
     rules::Revision committed_revision = 0;
     // The previous active can deliver no further packet, so responses are no longer held.
     bool is_fenced = false;
-    // See EngineSupervisor::has_media_outage.
-    bool has_media_outage = false;
+    // Otherwise: nothing has answered this active for so long that held responses are refused.
+    bool is_fence_overdue = false;
   };
 
   // What had waited for the decisions.

@@ -105,6 +105,11 @@ json::array get_optional_array(const json::value& status, std::string_view key) 
   return value != nullptr ? value->as_array() : json::array();
 }
 
+json::value get_call_engine(const json::value& call) {
+  const json::value* const is_direct = call.as_object().if_contains("direct");
+  return is_direct != nullptr && *is_direct == true ? "(direct)" : call.at("engine");
+}
+
 json::value get_engine_state(const json::value& engine) {
   if (!engine.at("up").as_bool()) return "down";
   if (!engine.at("connected").as_bool()) return "disconnected";
@@ -127,6 +132,7 @@ std::string format_status(const json::value& status) {
                                             {"Survives loss of", std::bind_front(list_failures, true)},
                                             {"Stops on loss of", std::bind_front(list_failures, false)},
                                             {"Calls", "/call_count"},
+                                            {"Direct calls", "/direct_call_count"},
                                             {"Unpinned calls", "/unpinned_call_count"},
                                             {"Engines up", summarize_engines},
                                             {"Admissible cost", "/admissible_cost"},
@@ -166,7 +172,7 @@ std::string format_engines(const json::value& response) {
 std::string format_calls(const json::value& response) {
   return format_list(response.at("calls"), {{"ID", "/id"},
                                             {"SERVICE", "/service/type"},
-                                            {"ENGINE", "/engine"},
+                                            {"ENGINE", get_call_engine},
                                             {"AGE", format_age},
                                             {"CODECS", std::bind_front(collect_leg_values, "codec")},
                                             {"REMOTES", std::bind_front(collect_leg_values, "remote")}});
@@ -176,7 +182,7 @@ std::string format_call(const json::value& call) {
   std::string fields = format_fields(call, {{"Call", "/id"},
                                             {"Version", "/version"},
                                             {"Age", format_age},
-                                            {"Engine", "/engine"},
+                                            {"Engine", get_call_engine},
                                             {"Service", "/service/type"},
                                             {"Prompt", "/service/prompt"},
                                             {"Recording", "/service/record"},

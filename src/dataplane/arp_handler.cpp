@@ -21,6 +21,7 @@ void ArpHandler::handle_frame(const packet::EthernetFrame& frame) {
     return answer_request(message, frame.header.source);
   }
   link_monitor_.record_reply_destination(frame.header.destination);
+  fence_check_.handle_reply(message);
   if (message.target_address == context_.config.media_address) {
     link_monitor_.record_arp_reply(message.sender_address);
     neighbors_.report_reply_delay(message.sender_address, link_monitor_.get_empty_queue_time());

@@ -1,7 +1,7 @@
 // Handles received ARP: learns neighbors, answers requests and detects conflicts over the virtual IPs.
 #pragma once
 
-#include "dataplane/announcer.hpp"
+#include "dataplane/fence_check.hpp"
 #include "dataplane/link_monitor.hpp"
 
 namespace pomona::dataplane {
@@ -20,6 +20,8 @@ class ArpHandler {
   void handle_frame(const packet::EthernetFrame& frame);
   // Wakes the workers that have new bindings, and reports a higher epoch.
   void publish_results();
+  // For any worker.
+  void check_fence() { fence_check_.send_due_request(); }
 
  private:
   void handle_address_conflict(const packet::ArpPacket& packet);
@@ -30,6 +32,7 @@ class ArpHandler {
   NeighborTable& neighbors_;
   Announcer& announcer_;
   LinkMonitor& link_monitor_;
+  FenceCheck fence_check_{context_, neighbors_, announcer_};
   bool has_new_bindings_ = false;
   Epoch conflicting_epoch_{};
   Epoch reported_epoch_{};

@@ -104,6 +104,8 @@ struct SharedState {
   // SendProbes bypasses the command queues, so that a large batch of commands does not make engines look silent.
   std::atomic<std::uint64_t> probe_sequence_number = 0;
   std::atomic<bool> is_probe_requested = false;
+  // The latest epoch in which a worker's FenceCheck has sent a request.
+  std::atomic<Epoch> fence_request_epoch{};
   // Cleared when a SetRole is submitted, so that a takeover does not wait for an earlier PrefaultFramePool.
   std::atomic<bool> may_prefault = false;
   // By engine: the epoch of the reply that reported an outage, and the start of that outage.

@@ -38,6 +38,7 @@ class Worker {
   void apply_command(const ExpectRepin& command);
   void apply_command(const SetGroupClock& command) { context_.group_clock = command.clock; }
   void apply_command(const SendProbes& /*command*/) { engines_.send_probes(); }
+  void apply_command(const CheckFence& /*command*/) { arp_handler_.check_fence(); }
   void apply_command(ControlDatagram& command) {
     if (command.local.address == context_.config.media_address) return link_socket_.send_datagram(command);
     control_socket_.queue_datagram(std::move(command));

@@ -207,6 +207,8 @@ Result<proto::Call> CallSession::build_call(const Options& options) && {
     call_.mutable_service()->set_engine_parameters(call_.service().record() ? state_.recording_metadata() : "");
   }
   if (options.cost) call_.set_cost(*options.cost);
+  if (options.requires_engine) call_.set_requires_engine(*options.requires_engine);
+  if (dialogs_.has_dialog(is_answered)) call_.clear_may_need_conversion();
   if (options.is_emergency) call_.set_is_emergency(true);
   if (options.shares_endpoints) state_.set_shares_endpoints(true);
   for (proto::Leg& leg : *call_.mutable_legs()) leg.set_shares_endpoint(state_.shares_endpoints());

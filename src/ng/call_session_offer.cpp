@@ -29,6 +29,7 @@ Result<ForwardedMedia> CallSession::record_offer(const SdpEvent& sdp) {
     // Both legs have the offerer's formats, so that no engine refuses a transcoding that the answer may not need.
     std::ranges::fill(*call_.mutable_legs(), make_unanswered_leg(offer));
     disconnect_leg(*call_.mutable_legs(1 - sender_index));
+    if (may_need_conversion(offer)) call_.set_may_need_conversion(true);
     const bool is_losing_fork = has_accepted_dialog() && !event.is_final;
     if (!offer.is_new() || is_losing_fork) claims_[sender_index] = control::EndpointClaim::wait;
   } else if ((event.is_in_dialog || is_joining(*event.sender.dialog)) && !sdp::is_disabled(offer.media())) {

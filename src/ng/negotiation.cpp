@@ -235,6 +235,13 @@ const Codecs& get_forwarded_codecs(const proto::Offer& offer) {
   return offer.forwarded_codecs().empty() ? offer.media().codecs() : offer.forwarded_codecs();
 }
 
+bool may_need_conversion(const proto::Offer& offer) {
+  const PayloadFormats offered(offer.media().codecs());
+  const auto is_added = [&](const proto::Codec& codec) { return offered.find_same_encoding(codec) == nullptr; };
+  return std::ranges::any_of(offer.forwarded_codecs(), is_added) || offer.has_accepted_payload_type() ||
+         !offer.accepted_auxiliary_types().empty() || offer.offerer_ptime_ms() != 0 || offer.answerer_ptime_ms() != 0;
+}
+
 proto::Leg make_unanswered_leg(const proto::Offer& offer) {
   const PayloadFormats formats(offer.media().codecs());
   return make_leg(offer.media(), {formats, formats}, offer.media().rtcp_mux());

@@ -18,6 +18,9 @@ Result<NegotiatedOffer> negotiate_offer(const proto::Media& media, const Options
 
 const sdp::Codecs& get_forwarded_codecs(const proto::Offer& offer);
 
+// Returns whether the options of `offer` let its answer choose formats or a ptime that only an engine can bridge.
+bool may_need_conversion(const proto::Offer& offer);
+
 // Returns the offerer's leg for the time until the first answer.
 proto::Leg make_unanswered_leg(const proto::Offer& offer);
 

@@ -39,6 +39,8 @@ const NameTable<std::pair<std::optional<bool> Options::*, bool>> kSwitchFlags = 
     {"record-call-on", {&Options::records, true}},
     {"record-call-no", {&Options::records, false}},
     {"record-call-off", {&Options::records, false}},
+    {"route-engine", {&Options::requires_engine, true}},
+    {"route-auto", {&Options::requires_engine, false}},
     {"rtp/avp", {&Options::is_avpf, false}},
     {"avp", {&Options::is_avpf, false}},
     {"rtp/avpf", {&Options::is_avpf, true}},

@@ -50,6 +50,7 @@ struct Options {
   // Printable ASCII.
   std::string recording_metadata;
   std::optional<bool> is_avpf;
+  std::optional<bool> requires_engine;
   std::optional<std::uint32_t> cost;
   std::optional<std::uint32_t> list_limit;
   // Toward the answerer, and toward the offerer.

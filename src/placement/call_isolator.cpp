@@ -102,7 +102,7 @@ void CallIsolator::release_calls(TimePoint now) {
   for (auto entry = calls_.begin(); entry != calls_.end();) {
     const rules::Rule* rule = table_.find_rule(entry->first);
     IsolatedCall& call = entry->second;
-    if (rule == nullptr || call.start_time <= now - kProbationTime) {
+    if (rule == nullptr || (rule->is_direct() && !rule->pin.is_set()) || call.start_time <= now - kProbationTime) {
       entry = calls_.erase(entry);
       continue;
     }

@@ -108,6 +108,7 @@ void add_quorum_metrics(MetricList& list, const failover::QuorumStatus& status) 
 void add_call_metrics(MetricList& list, const control::Status& status) {
   list.add_gauge("pomona_serving", "1 on an active that may forward", status.is_serving);
   list.add_gauge("pomona_calls", "Calls in the rule table", status.call_count);
+  list.add_gauge("pomona_direct_calls", "Calls that need no engine", status.direct_call_count);
   list.add_gauge("pomona_unpinned_calls", "Calls that wait for an engine", status.unpinned_call_count);
   list.add_gauge("pomona_free_endpoints", "Virtual endpoints without a leg", status.free_slot_count);
   list.add_gauge("pomona_admissible_cost", "Cost units left for calls of normal priority", status.admissible_cost);

@@ -3,6 +3,7 @@
 #include "common/endpoint_proto.hpp"
 #include "common/payload_formats.hpp"
 #include "common/stack_message.hpp"
+#include "rules/direct_route.hpp"
 
 namespace pomona::rules {
 namespace {
@@ -63,6 +64,11 @@ CallDescription::CallDescription(const proto::Call& call, SerializedCall seriali
       serialized(std::move(serialized_call)) {
   if (call.has_request_order()) request_order = call.request_order();
   for (const proto::Leg& leg : call.legs()) legs.push_back(decode_leg(leg));
+  needs_engine = rules::needs_engine(call);
+  if (call.service().type() == proto::Service::TYPE_BRIDGE && call.legs_size() == 2) {
+    for (const int index : {0, 1})
+      maps_payload_types |= !map_payload_types(call, index).value_or(PayloadTypeMap{}).is_empty();
+  }
   if (call.candidate_legs_size() != call.legs_size()) return;
   for (int index = 0; const proto::Leg& candidate : call.candidate_legs()) {
     has_candidate[index] = candidate.has_remote() && to_endpoint(candidate.remote()) != legs[index].remote;

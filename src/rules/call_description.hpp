@@ -63,6 +63,9 @@ struct CallDescription {
   bool is_emergency = false;
   bool is_ringing = false;
   bool has_controls = false;
+  // See direct_route.hpp. The second is set if map_payload_types() renumbers a type in either direction.
+  bool needs_engine = true;
+  bool maps_payload_types = false;
   proto::Liveness liveness = proto::LIVENESS_KNOWN;
   std::optional<std::uint64_t> request_order;
   boost::container::static_vector<LegDescription, kMaxLegCount> legs;

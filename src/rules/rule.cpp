@@ -45,6 +45,8 @@ void CallSet::remove_rule(const Rule& rule) {
 
 void decode_rule(const proto::PutRule& command, const CallDescription& call, Rule& rule) {
   rule.pin = {static_cast<EngineIndex>(command.engine()), PinToken{command.pin_token()}};
+  rule.direct_token = PinToken{command.direct_token()};
+  rule.maps_payload_types = call.maps_payload_types;
   rule.cost = call.cost;
   rule.is_emergency = call.is_emergency;
   rule.is_ringing = call.is_ringing;
@@ -67,6 +69,7 @@ void encode_rule(const Rule& rule, proto::PutRule& command) {
   command.mutable_call()->assign(rule.call.get_bytes());
   command.set_engine(to_underlying(rule.pin.engine));
   command.set_pin_token(to_underlying(rule.pin.token));
+  command.set_direct_token(to_underlying(rule.direct_token));
   command.mutable_recordings()->Assign(rule.recordings.begin(), rule.recordings.end());
   command.set_version(rule.version);
   command.set_creation_time_us(rule.creation_time.count());

@@ -65,13 +65,17 @@ struct Leg : LegDescription {
 
 struct Rule {
   Pin pin;
+  // See PutRule.direct_token.
+  PinToken direct_token = PinToken::none;
   std::uint32_t cost = 0;
   bool is_emergency = false;
-  bool is_ringing = false;
+  bool is_ringing : 1 = false;
+  // See CallDescription::maps_payload_types. Few calls have a map, so it is derived from `call` when it is needed.
+  bool maps_payload_types : 1 = false;
   // A proto::Liveness.
   std::uint8_t liveness = proto::LIVENESS_KNOWN;
   bool has_request_order = false;
-  // Position in the CallSet of its engine, or in that of the unpinned calls.
+  // Position in the CallSet of its engine, or in that of the direct or the unpinned calls.
   std::uint32_t call_set_index = 0;
   std::uint32_t version = 0;
   // Of its last PutRule or SetPins. Other commands do not concern its engine.
@@ -86,6 +90,9 @@ struct Rule {
   std::optional<std::uint64_t> get_request_order() const {
     return has_request_order ? std::optional(request_order) : std::nullopt;
   }
+  bool is_direct() const { return direct_token != PinToken::none; }
+  // Returns the token under which the legs get their media.
+  PinToken get_source_token() const { return is_direct() ? direct_token : pin.token; }
   std::string_view get_id() const { return call.get_id(); }
   CallKey get_key() const { return make_call_key(legs[0].slot, legs[0].ssrc); }
   // The slot that names the rule in commands.
@@ -125,10 +132,11 @@ inline bool is_default_rtcp_endpoint(Endpoint endpoint, Endpoint remote) {
   return endpoint.address == remote.address && endpoint.port == remote.port + 1;
 }
 
-// Returns the RTP packets per second that a relay receives for `legs`: one per ptime from each SBC, and one for it.
-std::uint64_t compute_packet_rate(const auto& legs) {
+// Returns the RTP packets per second that a relay receives for `legs`: one per ptime from each SBC and, unless the
+// call is direct, one for it.
+std::uint64_t compute_packet_rate(const auto& legs, bool is_direct) {
   std::uint64_t rate = 0;
-  for (const LegDescription& leg : legs) rate += 2000 / std::max<std::uint64_t>(leg.ptime_ms, 1);
+  for (const LegDescription& leg : legs) rate += (is_direct ? 1000 : 2000) / std::max<std::uint64_t>(leg.ptime_ms, 1);
   return rate;
 }
 

@@ -79,7 +79,7 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kMarkTentative:
       return mark_tentative(command.mark_tentative());
     case proto::Command::kFinalizeRules:
-      return finalize_rules(command.finalize_rules());
+      return finalize_rules(command.finalize_rules(), observer);
     case proto::Command::kSetPins:
       return set_pins(command.set_pins(), observer);
     case proto::Command::kSetMapping:
@@ -246,10 +246,10 @@ void RuleTable::set_pins(const proto::SetPins& command, TableObserver& observer)
     prefetch_rule(get_slot(index + kPrefetchDistance));
     Rule& rule = modify_rule(get_slot(index));
     const Pin previous_pin = rule.pin;
-    get_call_set(previous_pin).remove_rule(rule);
+    get_call_set(rule).remove_rule(rule);
     rule.pin = {static_cast<EngineIndex>(command.engines(index)), PinToken{command.pin_tokens(index)}};
     rule.revision = revision_;
-    get_call_set(rule.pin).add_rule(rule);
+    get_call_set(rule).add_rule(rule);
     observer.handle_rule_change(rule, previous_pin);
   }
 }
@@ -284,10 +284,15 @@ void RuleTable::mark_tentative(const proto::UndoRecord& undo) {
   check_invariant(undo_records_.emplace(first_slot, undo).second, "a rule has one undo record");
 }
 
-void RuleTable::finalize_rules(const proto::SlotList& first_slots) {
+void RuleTable::finalize_rules(const proto::SlotList& first_slots, TableObserver& observer) {
   for (const std::uint32_t slot : first_slots.slots()) {
-    check_invariant(undo_records_.contains(modify_rule(LegSlot{slot}).get_first_slot()), "a rule is finalized once");
-    undo_records_.erase(LegSlot{slot});
+    Rule& rule = modify_rule(LegSlot{slot});
+    check_invariant(undo_records_.erase(LegSlot{slot}) == 1, "a rule is finalized once");
+    if (!rule.is_direct() || !rule.pin.is_set()) continue;
+    // The engine has accepted the call, so its media moves there.
+    packet_rate_ += compute_packet_rate(rule.legs, false) - compute_packet_rate(rule.legs, true);
+    rule.direct_token = PinToken::none;
+    observer.handle_rule_change(rule, rule.pin);
   }
 }
 
@@ -330,8 +335,8 @@ Rule& RuleTable::modify_rule(LegSlot slot) {
 
 void RuleTable::add_to_indexes(Rule& rule) {
   rules_by_id_.insert_rule(rule);
-  packet_rate_ += compute_packet_rate(rule.legs);
-  get_call_set(rule.pin).add_rule(rule);
+  packet_rate_ += compute_packet_rate(rule.legs, rule.is_direct());
+  get_call_set(rule).add_rule(rule);
   for (const Leg& leg : rule.legs) {
     for (const Endpoint endpoint : leg.list_held_endpoints()) {
       endpoint_holders_.add_holder(endpoint, leg.slot);
@@ -341,15 +346,16 @@ void RuleTable::add_to_indexes(Rule& rule) {
 
 void RuleTable::remove_from_indexes(const Rule& rule) {
   rules_by_id_.erase_rule(rule);
-  packet_rate_ -= compute_packet_rate(rule.legs);
-  get_call_set(rule.pin).remove_rule(rule);
+  packet_rate_ -= compute_packet_rate(rule.legs, rule.is_direct());
+  get_call_set(rule).remove_rule(rule);
   for (const Leg& leg : rule.legs) {
     for (const Endpoint endpoint : leg.list_held_endpoints()) endpoint_holders_.remove_holder(endpoint, leg.slot);
   }
 }
 
-CallSet& RuleTable::get_call_set(Pin pin) {
-  return pin.is_set() ? engines_.at(to_underlying(pin.engine)).calls : unpinned_calls_;
+CallSet& RuleTable::get_call_set(const Rule& rule) {
+  if (rule.pin.is_set()) return engines_.at(to_underlying(rule.pin.engine)).calls;
+  return rule.is_direct() ? direct_calls_ : unpinned_calls_;
 }
 
 }  // namespace pomona::rules

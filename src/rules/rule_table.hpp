@@ -104,6 +104,8 @@ class RuleTable {
   std::uint64_t get_placement_version() const { return placement_version_; }
   const SlotAllocator& get_slots() const { return slots_; }
   const CallSet& get_unpinned_calls() const { return unpinned_calls_; }
+  // Omits those that have a pin for a tentative move.
+  std::size_t get_direct_call_count() const { return direct_calls_.rules.size(); }
   // Indexed by EngineIndex. Includes entries that are not present.
   std::span<const Engine> get_engines() const { return engines_; }
   const Engine& get_engine(EngineIndex index) const { return engines_[to_underlying(index)]; }
@@ -125,7 +127,7 @@ class RuleTable {
   void detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observer);
   void set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer);
   void mark_tentative(const proto::UndoRecord& undo);
-  void finalize_rules(const proto::SlotList& first_slots);
+  void finalize_rules(const proto::SlotList& first_slots, TableObserver& observer);
   void rebuild_free_slots();
   void add_tombstone(std::uint64_t key, GroupTime now);
   void put_engine(const proto::EngineRecord& record, TableObserver& observer);
@@ -134,7 +136,7 @@ class RuleTable {
   Rule& modify_rule(LegSlot slot);
   void add_to_indexes(Rule& rule);
   void remove_from_indexes(const Rule& rule);
-  CallSet& get_call_set(Pin pin);
+  CallSet& get_call_set(const Rule& rule);
 
   TableConfig config_;
   Revision revision_ = 0;
@@ -153,6 +155,7 @@ class RuleTable {
   GroupTime tombstone_expiry_limit_ = GroupTime::max();
   std::vector<Engine> engines_;
   CallSet unpinned_calls_;
+  CallSet direct_calls_;
   std::uint64_t placement_version_ = 0;
   std::vector<Snapshot*> snapshots_;
 };

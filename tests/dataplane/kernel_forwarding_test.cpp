@@ -280,7 +280,7 @@ class KernelForwardingTest : public testing::TestWithParam<Variant> {
   void expect_same_output() { EXPECT_EQ(take_streams(kernel->harness), take_streams(*reference)); }
 
   // `change_route` changes some of `legs`, and returns them.
-  void compare_irregular_traffic(const std::function<std::vector<SetLeg>()>& change_route) {
+  void compare_irregular_traffic(double min_kernel_share, const std::function<std::vector<SetLeg>()>& change_route) {
     for (int round = 0; round < 3000 && !HasFailure(); ++round) {
       SCOPED_TRACE(round);
       if (draw_event(150)) {
@@ -302,7 +302,8 @@ class KernelForwardingTest : public testing::TestWithParam<Variant> {
       expect_same_output();
     }
     const Counters counters = reference->dataplane.get_counters();
-    EXPECT_GT(get_kernel_packet_count(), (counters.to_engine_packet_count + counters.to_remote_packet_count) / 2);
+    EXPECT_GT(get_kernel_packet_count(),
+              min_kernel_share * (counters.to_engine_packet_count + counters.to_remote_packet_count));
     EXPECT_EQ(kernel->harness.dataplane.get_counters().drop_counts, counters.drop_counts);
     submit_command(QueryLegStatistics{1, legs[1].slot});
     const auto get_counts = [](const RelayHarness& relay) {
@@ -353,7 +354,7 @@ std::string get_variant_name(const testing::TestParamInfo<Variant>& variant) {
 INSTANTIATE_TEST_SUITE_P(Modes, KernelForwardingTest, kVariants, get_variant_name);
 
 TEST_P(KernelForwardingTest, EmitsTheSameBytesInTheSameOrderAsTheWorkers) {
-  compare_irregular_traffic([&] {
+  compare_irregular_traffic(0.5, [&] {
     SetLeg& leg = legs[random() % legs.size()];
     leg.pin_token = PinToken{to_underlying(leg.pin_token) + 1};
     leg.sends_rtp_to_remote = !draw_event(8);
@@ -662,7 +663,8 @@ class DirectKernelForwardingTest : public KernelForwardingTest {
 INSTANTIATE_TEST_SUITE_P(Modes, DirectKernelForwardingTest, kVariants, get_variant_name);
 
 TEST_P(DirectKernelForwardingTest, EmitsTheSameBytesInTheSameOrderAsTheWorkers) {
-  compare_irregular_traffic([&] {
+  // Every packet needs a steady stream here, not only those from an engine.
+  compare_irregular_traffic(0.15, [&] {
     const std::size_t index = 2 * (random() % 2);
     connect_call(index);
     legs[index].sends_rtp_to_remote = !draw_event(8);
