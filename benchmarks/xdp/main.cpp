@@ -1,5 +1,5 @@
-// Measures a relay's data plane on a veth in native XDP mode, in a network namespace of its own. Both streams of each
-// leg arrive in random order at a fixed total rate, with UDP checksums, and every forwarded packet is checked.
+// Measures a relay's data plane on a veth in native XDP mode, in a network namespace of its own. The streams of all
+// legs arrive in random order at a fixed total rate, with UDP checksums, and every forwarded packet is checked.
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -25,6 +25,8 @@ struct Options {
   double packets_per_s = 600'000;
   double duration_s = 3;
   bool forwards_in_kernel = true;
+  bool is_direct = false;
+  bool has_adjacent_slots = false;
 };
 
 // The SBC and the engine. Packet N belongs to stream N % stream count, and has N at the end of its payload.
@@ -32,7 +34,13 @@ class Hosts {
  public:
   Hosts(const Options& options, std::span<const std::uint32_t> slots, port::Queue& queue)
       : packets_per_s_(options.packets_per_s), queue_(queue) {
-    for (const std::uint32_t slot : slots) streams_.insert(streams_.end(), {{slot, false}, {slot, true}});
+    for (std::size_t index = 0; index < slots.size(); ++index) {
+      if (options.is_direct) {
+        streams_.push_back({slots[index], false, slots[index ^ 1]});
+      } else {
+        streams_.insert(streams_.end(), {{slots[index], false}, {slots[index], true, slots[index]}});
+      }
+    }
     std::ranges::shuffle(streams_, std::mt19937{std::random_device{}()});
   }
 
@@ -60,10 +68,12 @@ class Hosts {
   struct Stream {
     std::uint32_t slot = 0;
     bool is_from_engine = false;
+    // Of the leg whose SBC receives it. Empty if the engine does.
+    std::optional<std::uint32_t> output_slot;
   };
 
   void write_packet(std::uint64_t number) {
-    const auto [slot, is_from_engine] = streams_[number % streams_.size()];
+    const auto [slot, is_from_engine, output_slot] = streams_[number % streams_.size()];
     const packet::RtpHeader header{.sequence_number = static_cast<std::uint16_t>(number / streams_.size()),
                                    .timestamp = static_cast<std::uint32_t>(8000 * number / packets_per_s_),
                                    .ssrc = Ssrc{slot}};
@@ -80,12 +90,12 @@ class Hosts {
     // ARP and probes are smaller.
     if (!udp || udp->payload.size() < kRtpSize) return false;
     const auto number = packet::load_big_endian<std::uint64_t>(frame.last(8).data());
-    const auto [slot, is_from_engine] = streams_[number % streams_.size()];
-    const SetLeg leg = make_leg(slot);
+    const auto [slot, is_from_engine, output_slot] = streams_[number % streams_.size()];
+    const SetLeg leg = make_leg(output_slot.value_or(slot));
     const packet::RtpHeader header = packet::parse_rtp(frame.last(kRtpSize)).value().header;
     if (number < first_number || header.sequence_number != static_cast<std::uint16_t>(number / streams_.size()))
       return false;
-    return is_from_engine ? udp->header.destination == leg.remote && header.ssrc == leg.ssrc
+    return output_slot ? udp->header.destination == leg.remote && header.ssrc == leg.ssrc
                           : packet::parse_tunnel(udp->payload).value().header.pin_token == leg.pin_token;
   }
 
@@ -128,12 +138,21 @@ bool run_benchmark(const Options& options) {
   std::vector<std::uint32_t> slots(config.endpoint_space.get_slot_count());
   std::iota(slots.begin(), slots.end(), 0);
   std::ranges::shuffle(slots, std::mt19937{std::random_device{}()});
-  slots.resize(options.leg_count);
+  if (options.has_adjacent_slots) {
+    std::erase_if(slots, [](std::uint32_t slot) { return slot % 2 != 0; });
+    const std::vector<std::uint32_t> first_slots = std::exchange(slots, {});
+    for (const std::uint32_t slot : first_slots) slots.insert(slots.end(), {slot, slot + 1});
+  }
+  slots.resize(options.leg_count / 2 * 2);
   Dataplane dataplane(config, *port, Clock::now, [] {});
   dataplane.set_lease(kEpoch, TimePoint::max());
   dataplane.submit_command(SetEngine{EngineIndex{0}, kEngine.address});
   dataplane.submit_command(SetRole{true, kEpoch});
-  for (const std::uint32_t slot : slots) dataplane.submit_command(make_leg(slot));
+  for (std::size_t index = 0; index < slots.size(); index += 2) {
+    std::array legs{make_leg(slots[index]), make_leg(slots[index + 1])};
+    if (options.is_direct) connect_legs(legs[0], legs[1], legs[0].pin_token);
+    for (const SetLeg& leg : legs) dataplane.submit_command(leg);
+  }
   std::jthread worker([&](const std::stop_token& stop_token) { dataplane.run_worker(0, stop_token); });
   const std::jthread control(std::bind_front(commit_proposals, std::ref(dataplane)));
   std::this_thread::sleep_for(500ms);
@@ -163,10 +182,12 @@ int main(int argument_count, char** arguments) try {
   pomona::dataplane::Options options;
   CLI::App app("Measures the CPU time per forwarded packet on a veth. Exits 1 if a packet is lost or wrong.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--legs", options.leg_count, "Size of the flow table")->check(CLI::Range(1, 393'216));
+  app.add_option("--legs", options.leg_count, "Size of the flow table")->check(CLI::Range(2, 393'216));
   app.add_option("--packets-per-s", options.packets_per_s, "Of all streams together")->check(CLI::Range(1e4, 1e7));
   app.add_option("--duration-s", options.duration_s, "After 3 s of warm-up")->check(CLI::Range(1, 600));
   app.add_option("--kernel-forwarding", options.forwards_in_kernel, "false: the worker forwards every packet");
+  app.add_flag("--direct", options.is_direct, "Each two legs are a direct call");
+  app.add_flag("--adjacent-slots", options.has_adjacent_slots, "Each two legs have consecutive slots, not random ones");
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(spdlog::level::warn);
   return pomona::dataplane::run_benchmark(options) ? 0 : 1;

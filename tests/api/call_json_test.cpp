@@ -38,14 +38,14 @@ TEST(CallJson, ReadsEveryField) {
       "legs": [{"payload_type": 99, "codec": "OPUS", "remote": "1.0.0.0:2", "remote_rtcp": "1.0.0.1:9", "ptime_ms": 40,
                 "dtmf_payload_type": 0, "direction": "recvonly", "rtcp_mux": true, "shares_endpoint": true}],
       "service": {"prompt": "menu.wav", "type": "prompt", "loop": true, "record": true, "engine_parameters": "x=1"},
-      "cost": 3, "priority": "emergency", "request_order": 18446744073709551615})")
+      "cost": 3, "priority": "emergency", "route": "engine", "request_order": 18446744073709551615})")
                                .value();
   EXPECT_EQ(call.ShortDebugString(),
             R"(id: "a" legs { remote { address: 16777216 port: 2 } remote_rtcp { address: 16777217 port: 9 } )"
             R"(rtcp_mux: true codec { name: "opus" payload_type: 99 clock_rate: 48000 channel_count: 2 } )"
             R"(ptime_ms: 40 direction: RECVONLY shares_endpoint: true } )"
             R"(service { type: TYPE_PROMPT prompt: "menu.wav" loop: true record: true engine_parameters: "x=1" } )"
-            R"(cost: 3 is_emergency: true request_order: 18446744073709551615)");
+            R"(cost: 3 is_emergency: true request_order: 18446744073709551615 requires_engine: true)");
 }
 
 TEST(CallJson, ReadsAndClearsTheFormatsOfEachDirection) {

@@ -104,6 +104,12 @@ class TableBackend : public api::Backend, private control::Effects {
     calls_.set_has_standby(false);
   }
 
+  // Until then every call gets the engine, as in a group at feature level 0.
+  void allow_direct_calls() {
+    const std::lock_guard lock(mutex_);
+    calls_.set_feature_level(kFeatureLevel);
+  }
+
   void mark_engine_down() {
     const std::lock_guard lock(mutex_);
     proto::EngineRecord engine = state_.get_table().get_engine(EngineIndex{0}).record;

@@ -22,6 +22,11 @@ MAX_DIGIT_SEQUENCE_LENGTH = 4
 # A call that ended this long before an incident is still queried after it.
 ENDED_CALL_QUERY_AGE_S = 1
 QUERY_BATCH_SIZE = 8
+# Protocol, service and route.
+CALL_TYPES = [("http", "echo", "engine"), ("http", "prompt", "engine"), ("http", "bridge", "engine"),
+              ("ng", "bridge", "engine"), ("http", "bridge", "auto"), ("ng", "bridge", "auto")]
+# By a call's present route, the probability of a change after each query. Most such calls are direct at any time.
+ROUTE_CHANGE_PROBABILITIES = {"auto": 0.15, "engine": 0.5}
 
 
 class Client:
@@ -46,8 +51,8 @@ class Client:
             await asyncio.gather(*(dialog.query_call() for _, dialog in batch))
 
     def make_dialog(self, random: Random, protocol: str, service: str, cost: int = 1,
-                    is_emergency: bool = False) -> "Dialog":
-        call = Call(next(self.numbers), protocol, service, cost, is_emergency)
+                    is_emergency: bool = False, route: str = "engine") -> "Dialog":
+        call = Call(next(self.numbers), protocol, service, cost, is_emergency, route)
         self.recorder.add_event(call)
         return HttpDialog(self, call, random) if protocol == "http" else NgDialog(self, call, random)
 
@@ -55,9 +60,8 @@ class Client:
         """Makes one call after another."""
         await asyncio.sleep(random.random())
         while not self.is_stopping:
-            protocol, service = random.choice(
-                [("http", "echo"), ("http", "prompt"), ("http", "bridge"), ("ng", "bridge")])
-            dialog = self.make_dialog(random, protocol, service)
+            protocol, service, route = random.choice(CALL_TYPES)
+            dialog = self.make_dialog(random, protocol, service, route=route)
             if await dialog.start_call():
                 await dialog.continue_call(random.expovariate(1 / mean_hold_time_s))
                 await dialog.end_call(loses_teardown=random.random() < LOST_TEARDOWN_FRACTION)
@@ -76,6 +80,7 @@ class Dialog(ABC):
         self._ports: list[list[int]] = []
         self._destinations: dict[int, Endpoint] = {}
         self._direction = "sendrecv"
+        self._route = self._signaled_route = call.route
         self._duplicates: list[asyncio.Task[None]] = []
         # A change went unanswered, so the client cannot know the relay's rule, and ends the call.
         self._has_unknown_rule = False
@@ -104,6 +109,8 @@ class Dialog(ABC):
             action, = self._random.choices(["none", "digit", "source", "hold", "move"], [55, 25, 10, 5, 5])
             if action == "hold" or self._direction == "inactive":
                 await self.set_direction("inactive" if self._direction == "sendrecv" else "sendrecv")
+            elif self._call.route == "auto" and self._random.random() < ROUTE_CHANGE_PROBABILITIES[self._route]:
+                await self.change_route()
             elif action == "move":
                 await self.move_call()
             elif action == "digit":
@@ -115,6 +122,12 @@ class Dialog(ABC):
         self._direction = direction
         await self._send_update()
         self._update_routes()
+
+    async def change_route(self) -> None:
+        self._route = "engine" if self._route == "auto" else "auto"
+        # After a refusal the call's version and route are not those that the next request would assume.
+        if not await self._send_update():
+            self._has_unknown_rule = True
 
     async def move_call(self) -> None:
         previous_ports, self._ports[0] = self._ports[0], self._allocate_ports()
@@ -132,7 +145,8 @@ class Dialog(ABC):
         """Stops the media without a teardown, and keeps the ports."""
         now = time.time()
         self._client.recorder.add_event(
-            Exchange(self._call.number, "abandon", "", self._ports, start_time=now, end_time=now, outcome="ok"))
+            Exchange(self._call.number, "abandon", "", self._ports, route=self._route, start_time=now, end_time=now,
+                     outcome="ok"))
         for index in range(len(self._senders)):
             self.mute_leg(index)
 
@@ -184,8 +198,9 @@ class Dialog(ABC):
 
     async def _send_request(self, operation: str, request: str, completes_negotiation: bool = False) -> bool:
         expects_audio = completes_negotiation and self._direction == "sendrecv"
+        changes_route, self._signaled_route = self._route != self._signaled_route, self._route
         exchange = await self._record_exchange(
-            Exchange(self._call.number, operation, request, list(self._ports), expects_audio))
+            Exchange(self._call.number, operation, request, list(self._ports), expects_audio, self._route, changes_route))
         self._has_unknown_rule |= exchange.has_unknown_effect()
         if operation != "get":
             self.changes.append(exchange)
@@ -263,7 +278,7 @@ class HttpDialog(Dialog):
         legs = [{"remote": f"{address}:{rtp_port}", "codec": "PCMU", "direction": self._direction,
                  "remote_rtcp": None if rtcp_port == rtp_port + 1 else f"{address}:{rtcp_port}",
                  "dtmf_payload_type": 101} for rtp_port, rtcp_port in self._ports]
-        return {"legs": legs, "request_order": next(self._client.numbers)}
+        return {"legs": legs, "route": self._route, "request_order": next(self._client.numbers)}
 
 
 class NgDialog(Dialog):
@@ -297,8 +312,9 @@ class NgDialog(Dialog):
         lines = ["v=0", f"o=- 1 {next(self._client.numbers)} IN IP4 {address}", "s=-", f"c=IN IP4 {address}", "t=0 0",
                  f"m=audio {rtp_port} RTP/AVP 0 101", "a=rtpmap:101 telephone-event/8000", f"a=rtcp:{rtcp_port}",
                  f"a={self._direction}", ""]
+        flags = [f"route={self._route}", *(["emergency"] if self._call.is_emergency else [])]
         return self._format_command(("offer", "answer")[leg_index], sdp="\r\n".join(lines), supports=["load limit"],
-                                    cost=self._call.cost, flags=["emergency"] if self._call.is_emergency else [])
+                                    cost=self._call.cost, flags=flags)
 
     def _format_command(self, command: str, **keys: object) -> str:
         tags = dict(zip(("from-tag", "to-tag"), NG_TAGS[:len(self._ports)]))

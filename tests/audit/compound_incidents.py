@@ -4,6 +4,7 @@ import asyncio
 import signal
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -106,7 +107,10 @@ class CompoundIncidentGenerator:
             (make_outage("all_relays_sigterm", RECOVERY_TIMEOUT_S), [partial(self._terminate_relays, downtime_s)], 0),
             (make_outage("all_relays_after_engine", RECOVERY_TIMEOUT_S),
              [draw_crash([random.choice(engines)], 2.5), ENGINE_TIMEOUT_S, make_restart(RELAY_NODES)], 2),
-            (make_outage("all_engines_restart", REJOIN_TIMEOUT_S), [partial(self._cluster.restart_nodes, engines)], 0),
+            # Direct calls must not be affected.
+            (replace(make_outage("all_engines_restart", REJOIN_TIMEOUT_S),
+                     engines=[engine.replace(":", "-") for engine in engines]),
+             [partial(self._cluster.restart_nodes, engines)], 0),
             (make_outage("voter_majority", RECOVERY_TIMEOUT_S),
              [partial(self._cluster.restart_nodes, random.sample(VOTERS, 3), 2 * downtime_s, random.random() < 0.5)],
              0),

@@ -18,6 +18,10 @@ MAX_MAC_CLAIM_DELAY_S = 0.1
 QUARANTINE_S = 4
 
 
+def is_admission(exchange: Exchange) -> bool:
+    return exchange.operation == "create" or (exchange.changes_route and exchange.route == "engine")
+
+
 def check_responses(history: History, verdict: Verdict) -> None:
     faults = history.record.list_events(Fault)
     for exchange in history.record.list_events(Exchange):
@@ -33,8 +37,10 @@ def check_responses(history: History, verdict: Verdict) -> None:
             verdict.judge_item("refusal is justified", "all" in scopes, *context)
         if exchange.is_duplicate or exchange.outcome == "unanswered":
             continue
+        if exchange.route == "auto" and exchange.outcome == "ok":
+            verdict.judge_item("direct call has no engine", exchange.engine is None, *context)
         if exchange.operation == "create" or exchange.outcome == "refused":
-            scopes = {fault.allowed_refusals for fault in faults if exchange.operation == "create"
+            scopes = {fault.allowed_refusals for fault in faults if is_admission(exchange)
                       and fault.start_time <= exchange.end_time and exchange.start_time <= fault.end_time}
             may_refuse = "all" in scopes or ("normal" in scopes and not call.is_emergency)
             is_justified = exchange.outcome == "ok" or (exchange.outcome == "refused" and may_refuse)

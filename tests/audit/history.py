@@ -59,11 +59,21 @@ class CallHistory:
 
     def may_be_affected(self, fault: Fault, end_time: float) -> bool:
         """Returns False if `fault` is limited to engines that did not serve the call before `end_time`."""
+        if self.call.route == "auto":
+            return not fault.engines or not self.is_direct_throughout(fault.start_time, end_time)
         reports = [exchange for exchange in self.exchanges if exchange.engine and exchange.start_time <= end_time]
         first_index = max(0, sum(report.end_time < fault.start_time for report in reports) - 1)
         # An ng call's engine is unknown until its first query.
         engines = {report.engine for report in reports[first_index:]}
         return not (fault.engines and engines and engines.isdisjoint(fault.engines))
+
+    def is_direct_throughout(self, start_time: float, end_time: float) -> bool:
+        earlier = [exchange for exchange in self.exchanges if exchange.end_time < start_time][-1:]
+        concurrent = [exchange for exchange in self.exchanges
+                      if exchange.end_time >= start_time and exchange.start_time <= end_time]
+        # A move off an engine that has gone unanswered may not have happened.
+        return all(exchange.route == "auto" and not (exchange.changes_route and exchange.outcome != "ok")
+                   for exchange in earlier + concurrent)
 
     def list_audio_intervals(self) -> list[tuple[float, float]]:
         changes = [exchange for exchange in self.exchanges if exchange.operation != "get"]

@@ -46,6 +46,7 @@ class LegChecker:
         self._check_payloads()
         self._check_gaps()
         self._check_loss()
+        self._check_moves()
         self._check_identity()
         self._check_counters()
         self._check_audio_order()
@@ -124,6 +125,22 @@ class LegChecker:
                               if start <= datagram.time <= end and get_rtp_payload(datagram) not in received_payloads]
                 self._judge_item("P3 loss in planned work", len(loss_times) <= fault.max_lost_packet_count,
                                  min(loss_times, default=start), "{} packets lost", len(loss_times))
+
+    def _check_moves(self) -> None:
+        received_payloads = set(map(get_rtp_payload, self._leg.received_rtp))
+        intervals = self._call.list_audio_intervals()
+        for (start, request_time), (response_time, end) in pairwise(intervals):
+            if not any(move.changes_route and move.start_time == request_time for move in self._call.exchanges):
+                continue
+            start = max(start, request_time - MAX_UNAFFECTED_GAP_S)
+            end = min(end - MAX_UNAFFECTED_GAP_S, response_time + MAX_UNAFFECTED_GAP_S)
+            if any(fault.start_time <= end + MAX_UNAFFECTED_GAP_S and start <= fault.applied_time + max(
+                    fault.recovery_timeout_s, MAX_UNAFFECTED_GAP_S) for fault in self._faults):
+                continue
+            lost_count = sum(start <= datagram.time <= end and get_rtp_payload(datagram) not in received_payloads
+                             for datagram in self._source_rtp)
+            self._judge_item("P3 loss in a change of route", lost_count <= 1, request_time, "{} packets lost",
+                             lost_count)
 
     def _check_identity(self) -> None:
         # ng does not state the SSRC, so there the first packet defines it.

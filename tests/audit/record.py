@@ -45,6 +45,8 @@ class Call:
     service: str
     cost: int = 1
     is_emergency: bool = False
+    # As at its setup. A bridge with auto is direct, and later moves onto an engine and back.
+    route: str = "engine"
 
 
 @dataclass
@@ -59,6 +61,9 @@ class Exchange:
     ports: list[list[int]]
     # Whether audio must flow once this request is acknowledged.
     expects_audio: bool = False
+    # The call's route with this request, and whether the request changes it.
+    route: str = "engine"
+    changes_route: bool = False
     # A delayed copy of an earlier request.
     is_duplicate: bool = False
     start_time: float = 0

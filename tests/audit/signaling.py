@@ -15,7 +15,8 @@ HTTP_ATTEMPT_TIMEOUT_S = 0.7
 NG_ATTEMPT_TIMEOUT_S = 0.15
 REFUSAL_CODES = ("no_standby", "no_capacity", "no_ports", "overloaded")
 # For anything but a setup, ng states a refusal only in the text of an error.
-NG_REFUSAL_PATTERN = re.compile("|".join([*MISSING_ENGINE_CAUSES, "no confirmed standby"]))
+NG_REFUSAL_PATTERN = re.compile("|".join([*MISSING_ENGINE_CAUSES, "no confirmed standby", "no free capacity",
+                                          "no engine processes media", "the engines refuse"]))
 NG_TAGS = ("caller", "callee")
 
 

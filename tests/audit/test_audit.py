@@ -110,6 +110,16 @@ class RecordEditor:
         self.record.datagrams = [datagram for datagram in self.record.datagrams
                                  if datagram.is_sent or get_rtp_payload(datagram) not in payloads]
 
+    def drop_packets_around_moves(self) -> None:
+        times = [exchange.start_time for exchange in self.record.list_events(Exchange) if exchange.changes_route]
+        self.record.datagrams = [datagram for datagram in self.record.datagrams
+                                 if datagram.is_sent or all(abs(datagram.time - time) > 0.04 for time in times)]
+
+    def report_engine_of_direct_call(self) -> None:
+        query = next(exchange for exchange in self.record.list_events(Exchange)
+                     if (exchange.operation, exchange.route, exchange.outcome) == ("get", "auto", "ok"))
+        query.engine = "engine-0"
+
     def reuse_port(self) -> None:
         """Adds a call that was acknowledged on the same ports while the packets of `call` went on."""
         self.record.events += [replace(self.call.call, number=0), replace(
@@ -179,6 +189,8 @@ DEFECTS: list[tuple[str, Callable[[RecordEditor], object]]] = [
     ("P1 ended call stays absent", lambda editor: setattr(editor.call.exchanges[0], "outcome", "refused")),
     ("P1 rule is as acknowledged", lambda editor: setattr(editor.query, "remote_ports", [0, 0])),
     ("P1 rule is as acknowledged", lambda editor: editor.query.local_endpoints.reverse()),
+    ("P3 loss in a change of route", RecordEditor.drop_packets_around_moves),
+    ("direct call has no engine", RecordEditor.report_engine_of_direct_call),
     ("P1 ng dialog is the same", RecordEditor.recreate_dialog),
     ("P1 call exists", RecordEditor.reap_held_call),
     ("P1 call is not reaped early", RecordEditor.send_before_reaping),

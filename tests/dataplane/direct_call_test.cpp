@@ -167,6 +167,31 @@ TEST_P(DirectCallTest, SendsNothingWithoutTheLease) {
   EXPECT_THAT(list_sequence_numbers(), ElementsAre(1, 2, 3, 4));
 }
 
+TEST_P(DirectQueueTest, AsksAnSbcToConfirmTheFenceAtGrowingIntervals) {
+  const auto list_requests = [&] {
+    std::vector<SentArp> requests = sent.claims;
+    std::erase_if(requests, [](const SentArp& arp) { return arp.packet.message.target_address == arp.packet.message.sender_address; });
+    return requests;
+  };
+  const Frame reply = make_arp_frame(
+      {{packet::ArpOperation::reply, kBorder.mac, kBorder.address, config.get_virtual_mac(), kFirstVirtualAddress}});
+  submit_command(CheckFence{});
+  receive_frame(reply);
+  EXPECT_THAT(list_requests(), IsEmpty());
+  EXPECT_THAT(get_events<FenceConfirmed>(), IsEmpty());
+  for (int round = 0; round < 500; ++round, advance_time(2ms)) submit_command(CheckFence{});
+  EXPECT_THAT(list_requests(), SizeIs(testing::AllOf(testing::Ge(10), testing::Le(16))));
+  for (const SentArp& request : list_requests()) {
+    EXPECT_EQ(request.destination, kBorder.mac);
+    EXPECT_EQ(request.packet.epoch.value().epoch, kEpoch);
+  }
+  receive_frame(reply);
+  EXPECT_EQ(get_events<FenceConfirmed>().at(0).epoch, kEpoch);
+  activate_relay(Epoch{to_underlying(kEpoch) + 2});
+  receive_frame(reply);
+  EXPECT_THAT(get_events<FenceConfirmed>(), SizeIs(1));
+}
+
 TEST_P(DirectQueueTest, WakesThePeersWorker) {
   port.take_wake_request(1);
   port.inject_frame(make_next_frame());

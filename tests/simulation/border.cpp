@@ -1,6 +1,7 @@
 #include "tests/simulation/border.hpp"
 
 #include "packet/udp.hpp"
+#include "tests/simulation/bridged_call.hpp"
 
 namespace pomona::simulation {
 namespace {
@@ -20,10 +21,10 @@ proto::Codec make_codec(const std::string& name, RtpFormat format) {
 
 // Each of the two new payload types is audio in one direction and events in the other.
 void add_wideband_formats(proto::Leg& leg) {
-  *leg.add_other_codecs() = make_codec("opus", {96, kMaxClockRate});
-  *leg.add_other_codecs() = make_codec("telephone-event", {110, kMaxClockRate});
-  *leg.add_sent_codecs() = make_codec("opus", {110, kMaxClockRate});
-  *leg.add_sent_codecs() = make_codec("telephone-event", {96, kMaxClockRate});
+  *leg.add_other_codecs() = make_codec("opus", {kReceivedOpusPayloadType, kMaxClockRate});
+  *leg.add_other_codecs() = make_codec("telephone-event", {kSentOpusPayloadType, kMaxClockRate});
+  *leg.add_sent_codecs() = make_codec("opus", {kSentOpusPayloadType, kMaxClockRate});
+  *leg.add_sent_codecs() = make_codec("telephone-event", {kReceivedOpusPayloadType, kMaxClockRate});
   *leg.add_sent_codecs() = leg.codec();
 }
 
@@ -63,10 +64,26 @@ proto::Call Border::describe_call(std::size_t leg_count) {
   return call;
 }
 
+proto::Call Border::describe_bridge(Signaling signaling) {
+  proto::Call call = describe_call(2);
+  call.mutable_service()->set_type(proto::Service::TYPE_BRIDGE);
+  // The SDP of an ng call has no wideband formats.
+  const bool is_wideband = signaling == Signaling::http && !call.legs(0).other_codecs().empty();
+  for (proto::Leg& leg : *call.mutable_legs()) {
+    leg.clear_other_codecs();
+    leg.clear_sent_codecs();
+    if (!is_wideband) continue;
+    add_wideband_formats(leg);
+    *leg.add_sent_codecs() = make_codec("telephone-event", {kEventPayloadType, kMinClockRate});
+  }
+  return call;
+}
+
 void Border::start_call(const proto::Call& description, const ResponseHandler& handle_response, Signaling signaling) {
   const auto number = static_cast<CallNumber>(std::stoul(description.id()));
   Call& call = calls_[number] = {description, signaling};
   for (const proto::Leg& leg : description.legs()) call.remotes.push_back(to_endpoint(leg.remote()));
+  if (is_bridged(description)) environment_.checker.record_bridge(number);
   const auto handle_setup = [this, number, handle_response](const Response& response) {
     if (!calls_[number].is_abandoned) handle_response(response);
     finish_setup(number, response);
@@ -92,6 +109,30 @@ void Border::audit_call(CallNumber number) {
         call.is_negotiating = false;
         call.is_abandoned ? delete_call(number) : check_audit(number, Signaling::ng, request_time, response);
       });
+}
+
+bool Border::move_call(CallNumber number, const ResponseHandler& handle_response) {
+  Call& call = calls_[number];
+  if (!is_bridged(call.description) || call.is_negotiating || std::exchange(call.is_moving, true)) return false;
+  proto::Service& service = *call.description.mutable_service();
+  service.set_record(!service.record());
+  scheduler_.add_trace("call {} sets record={}", number, service.record());
+  environment_.checker.record_move_start(number);
+  const auto finish_move = [this, number, &call, handle_response](const Response& response) {
+    call.is_moving = false;
+    environment_.checker.record_move_end(number);
+    // A copy of the request may have changed the version.
+    if (live_calls_.contains(number) && response.outcome != Outcome::version_mismatch) handle_response(response);
+  };
+  if (call.signaling == Signaling::ng) {
+    ng_client_.set_recording(call.description, finish_move);
+    return true;
+  }
+  send_request(control::GetCall{call.description.id()}, [this, &call, finish_move](const Response& response) {
+    if (response.outcome != Outcome::ok) return finish_move(response);
+    send_request(control::UpdateCall{call.description, response.calls.at(0).version}, finish_move);
+  });
+  return true;
 }
 
 void Border::audit_table() {
@@ -141,7 +182,13 @@ void Border::finish_setup(CallNumber number, const Response& response) {
   environment_.checker.record_acknowledgment(number, call.remotes, call.record,
                                              /*has_ssrcs=*/call.signaling == Signaling::http);
   live_calls_.insert(number);
-  for (std::size_t leg = 0; leg < call.remotes.size(); ++leg) call.streams.emplace_back(number, leg, scheduler_);
+  for (std::size_t leg = 0; leg < call.remotes.size(); ++leg) {
+    if (is_bridged(call.description)) {
+      call.senders.emplace_back(environment_, number, leg ^ 1);
+    } else {
+      call.streams.emplace_back(number, leg, scheduler_);
+    }
+  }
   send_media(number);
 }
 
@@ -185,15 +232,25 @@ void Border::send_media(CallNumber number) {
   if (!live_calls_.contains(number)) return;
   scheduler_.schedule_task(kPtime, [this, number] { send_media(number); });
   Call& call = calls_[number];
-  for (std::size_t leg = 0; leg < call.remotes.size(); ++leg) {
-    Endpoint source = call.remotes[leg];
-    Endpoint destination = call.record.legs[leg].local;
-    send_datagram(source, destination, call.streams[leg].create_audio(scheduler_.get_time()));
-    if (!environment_.topology.has_mixed_media || !scheduler_.draw_event(kReportProbability)) continue;
-    ++source.port;
-    ++destination.port;
-    send_datagram(source, destination, call.streams[leg].create_report(scheduler_.get_time()));
+  const TimePoint now = scheduler_.get_time();
+  for (int leg = 0; leg < std::ssize(call.senders); ++leg) {
+    call.senders[leg].send_packets(call.description.legs(leg ^ 1), now, [&](packet::TunnelType, const Packet& packet) {
+      send_leg_packet(call, leg, renumber_payload_type(packet));
+    });
   }
+  for (std::size_t leg = 0; leg < call.streams.size(); ++leg) {
+    send_leg_packet(call, leg, call.streams[leg].create_audio(now));
+    if (!environment_.topology.has_mixed_media || !scheduler_.draw_event(kReportProbability)) continue;
+    send_leg_packet(call, leg, call.streams[leg].create_report(now));
+  }
+}
+
+void Border::send_leg_packet(const Call& call, std::size_t leg, Bytes packet) {
+  Endpoint source = call.remotes[leg];
+  Endpoint destination = call.record.legs[leg].local;
+  source.port += packet::is_rtcp(packet);
+  destination.port += packet::is_rtcp(packet);
+  send_datagram(source, destination, packet);
 }
 
 void Border::send_datagram(Endpoint source, Endpoint destination, Bytes payload) {

@@ -2,6 +2,7 @@
 
 #include "packet/arp.hpp"
 #include "tests/simulation/api_client.hpp"
+#include "tests/simulation/leg_sender.hpp"
 #include "tests/simulation/ng_client.hpp"
 
 namespace pomona::simulation {
@@ -18,6 +19,8 @@ class Border {
 
   // Returns a new call on free ports. Nothing is sent yet.
   proto::Call describe_call(std::size_t leg_count);
+  // The same for a call that is direct unless it records; see bridged_call.hpp.
+  proto::Call describe_bridge(Signaling signaling);
   // Sends the setup; media starts when it is acknowledged. An ng call has two legs.
   void start_call(const proto::Call& description, const ResponseHandler& handle_response,
                   Signaling signaling = Signaling::http);
@@ -25,6 +28,8 @@ class Border {
   void end_call(CallNumber number, bool loses_teardown);
   // Reads a live call, or with ng sends a re-INVITE from its callee, and checks the answer.
   void audit_call(CallNumber number);
+  // Starts or stops the recording of a live bridged call. Returns false for another call, and during a request.
+  bool move_call(CallNumber number, const ResponseHandler& handle_response);
   // Lists the group's calls, and checks that all live ones and no deleted one are among them.
   void audit_table();
   // Sends `request` until a relay gives an answer other than a redirect.
@@ -53,6 +58,9 @@ class Border {
     std::vector<Endpoint> remotes;
     control::CallRecord record;
     std::vector<TaggedStream> streams;
+    // Instead of `streams`, if the call is bridged.
+    std::deque<LegSender> senders;
+    bool is_moving = false;
     // Its setup or a re-INVITE is pending.
     bool is_negotiating = true;
     bool is_abandoned = false;
@@ -66,6 +74,7 @@ class Border {
   void delete_call(CallNumber number);
   void release_ports(const Call& call);
   void send_media(CallNumber number);
+  void send_leg_packet(const Call& call, std::size_t leg, Bytes packet);
   // Sends an ARP request instead, if the virtual IP is not resolved.
   void send_datagram(Endpoint source, Endpoint destination, Bytes payload);
   void receive_frame(const Frame& frame);

@@ -155,9 +155,10 @@ void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes p
 
 void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet) {
   const Tag tag = get_tag(packet);
-  check_promise(tag.call == session_call && tag.leg == leg, "P2: a packet of call {} leg {} reached session {} leg {}",
+  const bool is_bridged = calls_[tag.call].is_bridged;
+  check_promise(tag.call == session_call && tag.leg == (is_bridged ? leg ^ 1 : leg), "P2: a packet of call {} leg {} reached session {} leg {}",
                 tag.call, tag.leg, session_call, leg);
-  if (!packet::is_rtcp(packet)) record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
+  if (!packet::is_rtcp(packet) && !is_bridged) record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
 }
 
 bool names_engine_outage(const control::Response& response) {
@@ -177,7 +178,7 @@ void Checker::check_running_gaps() const {
     const Call& call = calls_.at(number);
     for (const Leg& leg : std::span(call.legs).first(call.leg_count)) {
       check_gap(number, leg.to_border, "border");
-      check_gap(number, leg.to_engine, "engine");
+      if (!call.is_bridged) check_gap(number, leg.to_engine, "engine");
     }
   }
 }
@@ -187,7 +188,8 @@ Duration Checker::get_longest_silence() const {
   for (const CallNumber number : live_calls_) {
     const Call& call = calls_.at(number);
     for (const Leg& leg : std::span(call.legs).first(call.leg_count)) {
-      oldest = std::min({oldest, leg.to_border.get_silence_start(), leg.to_engine.last_arrival});
+      oldest = std::min(oldest, leg.to_border.get_silence_start() + (is_moving(number) ? kPtime : 0ms));
+      if (!call.is_bridged) oldest = std::min(oldest, leg.to_engine.last_arrival);
     }
   }
   return scheduler_.get_time() - oldest;
@@ -197,7 +199,7 @@ void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view re
   ++packet_count_;
   if (!live_calls_.contains(tag.call)) return;
   check_gap(tag.call, stream, receiver);
-  if (expectations_.forbids_loss && stream.last_arrival > expectations_time_ && tag.sender == stream.last_tag.sender &&
+  if (expectations_.forbids_loss && !is_moving(tag.call) && stream.last_arrival > expectations_time_ && tag.sender == stream.last_tag.sender &&
       tag.packet_number != stream.last_tag.packet_number + 1) {
     throw Violation(
         fmt::format("P3: call {} lost a packet toward the {}{}", tag.call, receiver, format_history(tag.call, stream)));
@@ -209,7 +211,7 @@ void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view re
 
 void Checker::check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const {
   const Duration gap = scheduler_.get_time() - std::max(stream.get_silence_start() + kPtime, expectations_time_);
-  if (gap <= expectations_.max_gap) return;
+  if (gap - (is_moving(call) ? kPtime : 0ms) <= expectations_.max_gap) return;
   throw Violation(fmt::format("P3: call {} has a gap of {} ms at the {}{}", call, to_milliseconds(gap), receiver,
                               format_history(call, stream)));
 }

@@ -47,6 +47,11 @@ class Checker {
   void record_call_loss(CallNumber call) { calls_[call].is_lost = true; }
   // The sender has given the relay a reason to hold the packet that is due now for up to `delay`.
   void record_sender_delay(CallNumber call, std::size_t leg, Duration delay);
+  // See bridged_call.hpp.
+  void record_bridge(CallNumber call) { calls_[call].is_bridged = true; }
+  // A move onto an engine or off it may cost each stream the packets of one ptime.
+  void record_move_start(CallNumber call) { calls_[call].move_end_time = TimePoint::max(); }
+  void record_move_end(CallNumber call) { calls_[call].move_end_time = scheduler_.get_time() + 4 * kPtime; }
   void record_reaping(CallNumber call);
   void record_stored_epoch(std::size_t group, std::uint16_t epoch);
 
@@ -99,6 +104,8 @@ class Checker {
     // From then on, no packet may reach the border.
     TimePoint drain_deadline = TimePoint::max();
     bool is_lost = false;
+    bool is_bridged = false;
+    TimePoint move_end_time = TimePoint::min();
     // Absent if the deletion has not been acknowledged, or if no node can know of it any more.
     std::optional<TimePoint> deletion_time;
     // Set if it was reaped before its setup was acknowledged.
@@ -113,6 +120,7 @@ class Checker {
   };
 
   void record_arrival(const Tag& tag, Stream& stream, std::string_view receiver);
+  bool is_moving(CallNumber call) const { return scheduler_.get_time() < calls_.at(call).move_end_time; }
   void check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const;
   std::string format_history(CallNumber call, const Stream& stream) const;
 

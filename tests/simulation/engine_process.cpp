@@ -1,5 +1,7 @@
 #include "tests/simulation/engine_process.hpp"
 
+#include "tests/simulation/bridged_call.hpp"
+
 namespace pomona::simulation {
 namespace {
 
@@ -110,7 +112,7 @@ void EngineProcess::start_session(engine::SessionIndex index, const engine::Sess
                                   TimePoint now) {
   Session& session =
       sessions_[index] = {description, static_cast<CallNumber>(std::stoul(description.call.id())), {}, now};
-  for (int leg = 0; leg < description.call.legs_size(); ++leg)
+  for (int leg = 0; leg < description.call.legs_size() && !is_bridged(description.call); ++leg)
     session.senders.emplace_back(environment_, session.call, leg);
   check_capacity();
 }
@@ -127,10 +129,14 @@ void EngineProcess::update_session(engine::SessionIndex index, const engine::Ses
 void EngineProcess::stop_session(engine::SessionIndex index, TimePoint /*now*/) { sessions_.erase(index); }
 
 void EngineProcess::handle_packets(std::span<const engine::MediaPacket> packets, TimePoint now,
-                                   engine::MediaOutput& /*output*/) {
+                                   engine::MediaOutput& output) {
   if (!is_healthy(now)) return;
   for (const auto& [index, tunnel] : packets) {
-    environment_.checker.check_engine_packet(sessions_.at(index).call, tunnel.header.leg_index, tunnel.payload);
+    const Session& session = sessions_.at(index);
+    environment_.checker.check_engine_packet(session.call, tunnel.header.leg_index, tunnel.payload);
+    if (!is_bridged(session.description.call)) continue;
+    output.send_packet(session.description.address.make_header(tunnel.header.leg_index ^ 1, tunnel.header.type),
+                       renumber_payload_type(tunnel.payload));
   }
 }
 

@@ -23,6 +23,7 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::IsMember(list_episode_names()));
   RunOptions options;
   app.add_flag("--http-only", options.is_http_only, "Make no ng calls");
+  app.add_flag("--no-direct-calls", options.omits_direct_calls, "Keep every call on an engine");
   app.add_flag("--basic-faults", options.has_only_basic_faults, "Draw only basic faults, and a guard in most seeds");
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(spdlog::level::off);

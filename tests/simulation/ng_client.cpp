@@ -4,6 +4,7 @@
 #include "ng/bencode.hpp"
 #include "ng/message.hpp"
 #include "sdp/description.hpp"
+#include "tests/simulation/bridged_call.hpp"
 
 namespace pomona::simulation {
 namespace {
@@ -64,6 +65,7 @@ void NgClient::negotiate_media(const proto::Call& call, int offering_leg, const 
   offer["supports"].emplace_array().emplace_back("load limit");
   json::array& flags = offer["flags"].emplace_array();
   flags.emplace_back(fmt::format("cost={}", call.cost()));
+  if (!is_bridged(call)) flags.emplace_back("route=engine");
   if (call.is_emergency()) flags.emplace_back("emergency");
 
   send_command(encode_command(offer),
@@ -76,6 +78,17 @@ void NgClient::negotiate_media(const proto::Call& call, int offering_leg, const 
                    legs[answering_leg].local = answerer_local;
                    handle_response(response);
                  });
+               });
+}
+
+void NgClient::set_recording(const proto::Call& call, const ResponseHandler& handle_response) {
+  const std::string_view name = call.service().record() ? "start recording" : "stop recording";
+  send_command(encode_command({{"command", name}, {"call-id", call.id()}}),
+               [handle_response](Response response, Endpoint /*local*/) {
+                 for (const char* cause : {"no free capacity", "no engine processes media", "the engines refuse"}) {
+                   if (response.message.find(cause) != std::string::npos) response.outcome = Outcome::no_capacity;
+                 }
+                 handle_response(response);
                });
 }
 

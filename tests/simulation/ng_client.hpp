@@ -17,6 +17,8 @@ class NgClient {
   // Sends an offer from the party of `offering_leg` and then the other's answer. A successful response has the virtual
   // endpoints of the returned SDP, and no SSRCs.
   void negotiate_media(const proto::Call& call, int offering_leg, const ResponseHandler& handle_response);
+  // Starts or stops the recording, as the service of `call` says.
+  void set_recording(const proto::Call& call, const ResponseHandler& handle_response);
   void delete_dialog(const proto::Call& call, const ResponseHandler& handle_response);
   void receive_datagram(std::string_view datagram);
 

@@ -110,31 +110,45 @@ class RandomRun {
     // Tends toward five live calls.
     const std::size_t index = scheduler_.draw_index(10);
     if (index < calls.size()) {
+      // The cost of a bridge is 1.
+      if (direct_random_.draw_event(0.6) && border.move_call(calls[index], make_admission_check("the move of a call", 1))) {
+        return scheduler_.draw_duration(60ms);
+      }
       scheduler_.draw_event(0.3) ? border.audit_call(calls[index])
                                  : border.end_call(calls[index], scheduler_.draw_event(0.2));
     } else if (border.get_pending_request_count() < 10) {
-      proto::Call call = border.describe_call(1 + scheduler_.draw_index(2));
-      call.set_cost(1 + scheduler_.draw_index(2));
-      call.set_is_emergency(scheduler_.draw_event(0.2));
-      const bool must_succeed = !is_capacity_short_ && checker_.get_expectations().forbids_refusals;
-      border.start_call(
-          call,
-          [this, must_succeed, id = call.id(), cost = call.cost(), is_emergency = call.is_emergency(),
-           start_time = scheduler_.get_time()](const control::Response& response) {
-            if (scheduler_.get_time() - start_time > kMaxRequestAge) return;
-            const bool may_refuse =
-                !must_succeed || !checker_.get_expectations().forbids_refusals ||
-                (!is_emergency && response.outcome == control::Outcome::no_capacity &&
-                 cluster_.is_pool_full(cost, episode_ ? episode_->crashed_engine_index : std::nullopt));
-            if (response.outcome == control::Outcome::ok || (may_refuse && control::is_refusal(response.outcome)))
-              return;
-            cluster_.trace_status();
-            throw Violation(fmt::format("liveness: call {} failed: {}", id, response.message));
-          },
-          !options_.is_http_only && call.legs_size() == 2 && scheduler_.draw_event(0.6) ? Signaling::ng
-                                                                                        : Signaling::http);
+      direct_random_.draw_event(bridge_probability_) ? start_bridge(border) : start_engine_call(border);
     }
     return scheduler_.draw_duration(60ms);
+  }
+
+  void start_engine_call(Border& border) {
+    proto::Call call = border.describe_call(1 + scheduler_.draw_index(2));
+    call.set_cost(1 + scheduler_.draw_index(2));
+    call.set_is_emergency(scheduler_.draw_event(0.2));
+    const bool uses_ng = !options_.is_http_only && call.legs_size() == 2 && scheduler_.draw_event(0.6);
+    border.start_call(call, make_admission_check("call " + call.id(), call.cost(), call.is_emergency()),
+                      uses_ng ? Signaling::ng : Signaling::http);
+  }
+
+  void start_bridge(Border& border) {
+    const Signaling signaling = !options_.is_http_only && direct_random_.draw_event(0.5) ? Signaling::ng : Signaling::http;
+    const proto::Call call = border.describe_bridge(signaling);
+    border.start_call(call, make_admission_check("direct call " + call.id(), 0), signaling);
+  }
+
+  // Returns the handler for the response to a request, sent now, that needs `cost` units on an engine.
+  ResponseHandler make_admission_check(std::string subject, std::uint32_t cost, bool is_emergency = false) {
+    const bool must_succeed = (!is_capacity_short_ || cost == 0) && checker_.get_expectations().forbids_refusals;
+    return [=, this, start_time = scheduler_.get_time()](const control::Response& response) {
+      if (scheduler_.get_time() - start_time > kMaxRequestAge) return;
+      const bool may_refuse = !must_succeed || !checker_.get_expectations().forbids_refusals ||
+                              (!is_emergency && cost > 0 && response.outcome == control::Outcome::no_capacity &&
+                               cluster_.is_pool_full(cost, episode_ ? episode_->crashed_engine_index : std::nullopt));
+      if (response.outcome == control::Outcome::ok || (may_refuse && control::is_refusal(response.outcome))) return;
+      cluster_.trace_status();
+      throw Violation(fmt::format("liveness: {} failed: {}", subject, response.message));
+    };
   }
 
   void wait_until_settled() {
@@ -171,6 +185,10 @@ class RandomRun {
   RunOptions options_;
   // Calls then exceed the engines' capacity, so refusals are justified, and so are gaps after an engine fails.
   bool is_capacity_short_;
+  RandomStream direct_random_ = scheduler_.derive_stream("direct");
+  // The share of bridges among the setups. In one seed of five, a group's calls are all bridges or all not.
+  const double bridge_probability_ =
+      options_.omits_direct_calls ? 0 : std::array{0.0, 0.2, 0.3, 0.3, 0.3, 0.4, 0.4, 0.5, 0.6, 1.0}[direct_random_.draw_index(10)];
   Cluster cluster_;
   const Topology& topology_ = cluster_.environment.topology;
   Checker& checker_ = cluster_.environment.checker;

@@ -11,6 +11,8 @@ struct RunOptions {
   bool is_http_only = false;
   // Draws only the basic episodes and random faults, and a guard in most runs, so that the others do not dilute them.
   bool has_only_basic_faults = false;
+  // Every call stays on an engine.
+  bool omits_direct_calls = false;
   bool prints_trace = false;
 };
 

@@ -191,6 +191,9 @@ void RelayProcess::report_invalid_datagram(Endpoint /*source*/, const std::strin
 Duration RelayProcess::poll_worker(std::size_t worker_index) {
   is_starting_poll_ = true;
   const Duration sleep_duration = dataplane_.poll_worker(worker_index);
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    if (port_.take_wake_request(index)) workers_[index].wake_thread();
+  }
   send_transmitted_frames();
   return sleep_duration;
 }

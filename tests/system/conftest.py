@@ -10,7 +10,14 @@ from typing import Any
 import pytest
 
 from kamailio import make_rtpengine_scenario
-from lab import IDLE_SCENARIO, NATIVE_SCENARIO, Cluster, run_lab
+from lab import IDLE_SCENARIO, NATIVE_SCENARIO, Cluster, disable_direct_calls, run_lab
+
+# The scenario and the network for each parameter of shared_cluster. With the first three, every call uses an engine.
+SHARED_CLUSTERS = {"native": (disable_direct_calls(NATIVE_SCENARIO), "xdp"),
+                   "rtpengine": (make_rtpengine_scenario(3, 300), "xdp"),
+                   "reference": (disable_direct_calls(IDLE_SCENARIO), "segment"),
+                   "direct": (IDLE_SCENARIO, "segment"),
+                   "direct-xdp": (NATIVE_SCENARIO, "xdp")}
 
 
 def require_root(feature: str) -> None:
@@ -67,12 +74,7 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
 def shared_cluster(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     """Provides one lab with a client namespace to all tests of a module, once for each engine type."""
     with manage_clusters(tmp_path_factory.mktemp(request.param)) as start_lab:
-        if request.param == "rtpengine":
-            yield start_lab(make_rtpengine_scenario(3, 300), network="xdp", has_client=True)
-        elif request.param == "native":
-            yield start_lab(NATIVE_SCENARIO, network="xdp", has_client=True)
-        else:
-            yield start_lab(has_client=True)
+        yield start_lab(*SHARED_CLUSTERS[request.param], has_client=True)
 
 
 @pytest.fixture

@@ -26,10 +26,11 @@ PROXY_PORT = 5060
 
 
 def make_rtpengine_scenario(engine_count: int, engine_capacity: int, relay_thread_count: int = 1,
-                            relay_config: str = "") -> str:
+                            call_settings: str = "direct = false") -> str:
+    """`call_settings` is the relays' [calls] table. By default every call uses an engine."""
     return (f"[cluster]\nengine_type = 'rtpengine'\nengines = {engine_count}\nengine_capacity = {engine_capacity}\n"
-            f"relay_threads = {relay_thread_count}\nborder_controllers = 1\nrelay_config = '''{relay_config}'''\n"
-            "[traffic]\ncalls = 0\n")
+            f"relay_threads = {relay_thread_count}\nborder_controllers = 1\n"
+            f"relay_config = '''[calls]\n{call_settings}'''\n[traffic]\ncalls = 0\n")
 
 
 @contextmanager

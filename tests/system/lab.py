@@ -21,6 +21,11 @@ IDLE_SCENARIO = "[cluster]\nengines = 3\nengine_capacity = 300\nborder_controlle
 NATIVE_SCENARIO = IDLE_SCENARIO.replace("[cluster]", "[cluster]\nengine_type = 'native'")
 
 
+def disable_direct_calls(scenario: str) -> str:
+    """Makes every call use an engine. `scenario` has no relay_config."""
+    return scenario.replace("[cluster]", "[cluster]\nrelay_config = '''[calls]\ndirect = false'''")
+
+
 def run_lab(*arguments: str | Path, timeout_s: float = 180) -> subprocess.CompletedProcess[str]:
     return subprocess.run([POMONA_LAB, *arguments], capture_output=True, text=True, timeout=timeout_s)
 

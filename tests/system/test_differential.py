@@ -213,6 +213,7 @@ def plain_ng_address(shared_cluster: Cluster) -> Iterator[str]:
 
 @known_issue("a re-pin can merge two equal digits that are less than 40 ms apart", is_race=True)
 @pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
+@pytest.mark.parametrize("shared_cluster", ["native", "rtpengine", "direct-xdp"], indirect=True)
 def test_delivers_everything_that_rtpengine_does(shared_cluster: Cluster, plain_ng_address: str, seed: int,
                                                  tmp_path: Path) -> None:
     wait_until_recovered(shared_cluster)

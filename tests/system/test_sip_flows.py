@@ -19,11 +19,14 @@ from sip_calls import (PCMA_PAYLOAD, PCMU_PAYLOAD, accept_invite, check_audio, c
 ENGINE_CAPACITY = 4
 ADMISSION_TIMEOUT_S = 0.5
 IDLE_TIMEOUT_S, MAX_REAP_DELAY_S = 2, 3.5
+with_engines = pytest.mark.parametrize("cluster", ["engine"], indirect=True)
 
 
-@pytest.fixture
-def cluster(start_cluster: Callable[..., Cluster]) -> Iterator[Cluster]:
-    cluster = start_cluster(make_rtpengine_scenario(2, ENGINE_CAPACITY), network="xdp", has_client=True)
+@pytest.fixture(params=["engine", "auto"])
+def cluster(request: pytest.FixtureRequest, start_cluster: Callable[..., Cluster]) -> Iterator[Cluster]:
+    """Repeats a test with every call on an engine, and with the default routes."""
+    settings = "direct = false" if request.param == "engine" else ""
+    cluster = start_cluster(make_rtpengine_scenario(2, ENGINE_CAPACITY, call_settings=settings), "xdp", has_client=True)
     with run_kamailio(cluster):
         yield cluster
 
@@ -124,6 +127,7 @@ def test_late_offer(cluster: Cluster) -> None:
     end_call(cluster, *phones)
 
 
+@with_engines
 def test_late_offer_keeps_its_priority_and_does_not_bypass_a_full_group(cluster: Cluster) -> None:
     for _ in range(ENGINE_CAPACITY):
         connect_call(Phone(cluster), Phone(cluster))
@@ -186,7 +190,7 @@ def test_final_response_without_sdp_connects_its_fork(cluster: Cluster) -> None:
 
 
 def test_idle_timeout_starts_with_the_final_response(start_cluster: Callable[..., Cluster]) -> None:
-    scenario = make_rtpengine_scenario(2, ENGINE_CAPACITY, relay_config=f"[calls]\nidle_timeout_s={IDLE_TIMEOUT_S}")
+    scenario = make_rtpengine_scenario(2, ENGINE_CAPACITY, call_settings=f"idle_timeout_s = {IDLE_TIMEOUT_S}")
     cluster = start_cluster(scenario, network="xdp", has_client=True)
     with run_kamailio(cluster):
         caller, callee = Phone(cluster), Phone(cluster)
@@ -267,6 +271,7 @@ def test_sdp_larger_than_the_mtu(cluster: Cluster) -> None:
     check_audio(caller, callee)
 
 
+@with_engines
 def test_load_limit_refuses_only_new_normal_calls(cluster: Cluster) -> None:
     calls = [connect_call(Phone(cluster), Phone(cluster)) for _ in range(ENGINE_CAPACITY)]
     refused_caller = Phone(cluster)

@@ -13,7 +13,7 @@ from rtp import RtpEndpoint
 from sip_calls import accept_invite, connect_call, end_call, send_reinvite
 from sip_outages import pause_nodes, retransmit_until_forwarded, send_during_relay_outage
 
-pytestmark = pytest.mark.parametrize("shared_cluster", ["reference"], indirect=True)
+pytestmark = pytest.mark.parametrize("shared_cluster", ["reference", "direct"], indirect=True)
 
 
 @pytest.fixture(scope="module")

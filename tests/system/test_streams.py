@@ -1,4 +1,4 @@
-"""Sends the irregular streams and digits of real endpoints through pomona-engine and through rtpengine."""
+"""Sends the irregular streams and digits of real endpoints through pomona-engine, rtpengine and direct calls."""
 
 import itertools
 import json
@@ -23,6 +23,7 @@ OPUS = Format(111, "opus", 48000)
 EVENTS = Format(101, "telephone-event")
 PTIME_S = 0.02
 GSTREAMER_PORT = 5004
+with_each_route = pytest.mark.parametrize("shared_cluster", ["native", "rtpengine", "direct-xdp"], indirect=True)
 
 
 def connect_call(call, audio=PCMU):
@@ -88,6 +89,7 @@ def replay_sipp_digits(digits):
     return packets
 
 
+@with_each_route
 def test_irregular_streams_and_replayed_digits_arrive_whole(shared_cluster):
     streams = {"every tenth packet is late": (PCMU, delay_every_tenth_packet()),
                "bursts of three": (PCMU, make_bursts_of_three()),
@@ -191,7 +193,7 @@ def test_joint_crash_of_relay_and_engine_is_heard_only_as_the_outage(shared_clus
         assert re.fullmatch(pattern, decode_digits(received[call], EVENTS.payload_type))
 
 
-@pytest.mark.parametrize("shared_cluster", ["native"], indirect=True)
+@pytest.mark.parametrize("shared_cluster", ["native", "direct-xdp"], indirect=True)
 def test_worker_does_not_overtake_the_kernel_within_a_burst(shared_cluster):
     wait_until_redundant(shared_cluster)
     schedules = {}
@@ -208,6 +210,7 @@ def test_worker_does_not_overtake_the_kernel_within_a_burst(shared_cluster):
     assert len(steps) > 2900 and sum(step >= 2**15 for step in steps) <= 1
 
 
+@with_each_route
 def test_fragmented_audio_arrives_whole(shared_cluster):
     wait_until_redundant(shared_cluster)
     schedules = {}
@@ -233,6 +236,7 @@ def test_fragmented_audio_arrives_whole(shared_cluster):
         assert [packet.payload for packet in received[call]] == [packet.payload for packet in packets]
 
 
+@with_each_route
 def test_statistics_survive_a_switchover_and_a_takeover(shared_cluster):
     call, source = connect_call(NgCall(shared_cluster)), RtpSource()
     received = []
