@@ -96,7 +96,7 @@ class Hosts {
     if (number < first_number || header.sequence_number != static_cast<std::uint16_t>(number / streams_.size()))
       return false;
     return output_slot ? udp->header.destination == leg.remote && header.ssrc == leg.ssrc
-                          : packet::parse_tunnel(udp->payload).value().header.pin_token == leg.pin_token;
+                       : packet::parse_tunnel(udp->payload).value().header.pin_token == leg.pin_token;
   }
 
   double packets_per_s_;

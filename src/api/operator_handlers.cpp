@@ -31,7 +31,8 @@ bool is_relay_healthy(const RelayStatus& status) {
   if (status.role == Role::standby) return std::ranges::count(status.unhealthy_standbys, status.name) == 0;
   const control::Status& control = status.control;
   const bool is_unused = control.engines.empty() && control.call_count == 0;
-  return control.is_serving && (is_unused || std::ranges::any_of(control.engines, &control::EngineStatus::is_up));
+  return control.is_serving && (control.admits_direct_calls || is_unused ||
+                                std::ranges::any_of(control.engines, &control::EngineStatus::is_up));
 }
 
 }  // namespace

@@ -442,8 +442,7 @@ const rules::Rule* CallService::find_newer_holder(const rules::CallDescription& 
 }
 
 bool CallService::can_be_direct(const rules::CallDescription& call, const rules::Rule* rule) const {
-  const bool is_enabled = config_.allows_direct_calls && feature_level_ >= FeatureLevel::release_0_3;
-  return !call.needs_engine && (is_enabled || (rule != nullptr && rule->is_direct()));
+  return !call.needs_engine && (config_.admits_direct_calls(feature_level_) || (rule != nullptr && rule->is_direct()));
 }
 
 std::optional<CallService::Route> CallService::select_route(const rules::CallDescription& call,

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/feature_level.hpp"
 #include "common/virtual_endpoint_space.hpp"
 #include "placement/capacity_plan.hpp"
 #include "placement/health_monitor.hpp"
@@ -50,6 +51,9 @@ struct Config {
 
   // For a silent call that awaits its answer. The default of 240 s exceeds the 180 s of RFC 3261's Timer C.
   std::chrono::seconds get_answer_timeout() const { return std::min(4 * idle_timeout, hold_timeout); }
+  bool admits_direct_calls(FeatureLevel level) const {
+    return allows_direct_calls && level >= FeatureLevel::release_0_3;
+  }
 };
 
 }  // namespace pomona::control

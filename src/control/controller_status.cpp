@@ -6,6 +6,7 @@ namespace pomona::control {
 Status Controller::get_status() const {
   const rules::RuleTable& table = state_.get_table();
   Status status{.is_serving = dataplane_role_.is_active,
+                .admits_direct_calls = config_.admits_direct_calls(assignment_.feature_level),
                 .call_count = table.get_call_count(),
                 .direct_call_count = table.get_direct_call_count(),
                 .unpinned_call_count = table.get_unpinned_calls().rules.size(),

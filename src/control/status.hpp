@@ -60,6 +60,8 @@ struct Counters {
 struct Status {
   // True on an active that has committed its first entry and forwards.
   bool is_serving = false;
+  // New calls that need no service get no engine.
+  bool admits_direct_calls = false;
   std::uint64_t call_count = 0;
   std::uint64_t direct_call_count = 0;
   std::uint64_t unpinned_call_count = 0;

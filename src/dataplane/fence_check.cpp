@@ -14,9 +14,10 @@ constexpr std::size_t kMaxVisitedNeighborCount = 256;
 
 void FenceCheck::send_due_request() {
   const TimePoint start_time = context_.activation_time;
-  const TimePoint due_time = request_time_ < start_time
-                                 ? start_time + kFirstRequestDelay + static_cast<int>(context_.worker_index) * kDelayPerWorker
-                                 : request_time_ + std::min(request_time_ - start_time, kMaxRequestInterval);
+  const TimePoint due_time =
+      request_time_ < start_time
+          ? start_time + kFirstRequestDelay + static_cast<int>(context_.worker_index) * kDelayPerWorker
+          : request_time_ + std::min(request_time_ - start_time, kMaxRequestInterval);
   if (context_.now < due_time || !context_.may_transmit(context_.now)) return;
   const Neighbor* const neighbor = select_neighbor();
   if (neighbor == nullptr) return;

@@ -184,6 +184,9 @@ TEST_F(Operations, HealthCheckFailsWithoutALiveEngineAndOnAStandbyThatCannotForw
   status.control.engines[0].is_up = false;
   backend.set_status(status);
   EXPECT_EQ(send_request("GET /healthz").result_int(), 503);
+  status.control.admits_direct_calls = true;
+  backend.set_status(status);
+  EXPECT_EQ(send_request("GET /healthz").result_int(), 200);
   backend.set_status({.name = "relay-1", .role = api::Role::standby, .unhealthy_standbys = {"relay-2"}});
   EXPECT_EQ(send_request("GET /healthz").result_int(), 200);
   backend.set_status({.name = "relay-1", .role = api::Role::standby, .unhealthy_standbys = {"relay-1"}});

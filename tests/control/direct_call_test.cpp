@@ -14,7 +14,9 @@ class DirectRuleTest : public ScriptedGroupTest {
     return call;
   }
 
-  RequestId submit_update(const proto::Call& call) { return submit_request(UpdateCall{call, get_rule(call.id()).version}); }
+  RequestId submit_update(const proto::Call& call) {
+    return submit_request(UpdateCall{call, get_rule(call.id()).version});
+  }
   Response update_call(const proto::Call& call) { return wait_for_response(submit_update(call)); }
 
   void set_deciding(bool is_deciding) {
@@ -47,6 +49,7 @@ TEST_F(DirectRuleTest, BridgeTakesNoEngineAndNoCapacity) {
   EXPECT_EQ(record.engine_name, "");
   advance_time(200ms);
   const Status status = get_active().controller.get_status();
+  EXPECT_TRUE(status.admits_direct_calls);
   EXPECT_EQ(status.direct_call_count, 1U);
   EXPECT_EQ(status.unpinned_call_count, 0U);
   EXPECT_EQ(status.admissible_cost, admissible_cost);
@@ -64,6 +67,7 @@ TEST_F(DirectRuleTest, BridgeTakesNoEngineAndNoCapacity) {
 TEST_F(DirectRuleTest, BridgeGetsAnEngineBelowFeatureLevel1) {
   feature_level = FeatureLevel::release_0_2;
   set_standbys({1, 2});
+  EXPECT_FALSE(get_active().controller.get_status().admits_direct_calls);
   EXPECT_NE(execute_request(CreateCall{describe_bridge()}).calls.at(0).engine_name, "");
   EXPECT_FALSE(get_leg("a").peer);
 }
@@ -202,7 +206,7 @@ TEST_F(DirectRuleTest, SetupThatIsRefusedWithoutTheFenceLeavesNoCall) {
   stop_engines();
   replace_active();
   EXPECT_TRUE(is_refusal(execute_request(CreateCall{describe_bridge("b")}).outcome));
-  EXPECT_THAT(list_calls(), testing::ElementsAre("a"));
+  EXPECT_EQ(get_active().controller.get_status().call_count, 1U);
   EXPECT_TRUE(get_leg("a").remote.is_specified());
 }
 

@@ -170,7 +170,9 @@ TEST_P(DirectCallTest, SendsNothingWithoutTheLease) {
 TEST_P(DirectQueueTest, AsksAnSbcToConfirmTheFenceAtGrowingIntervals) {
   const auto list_requests = [&] {
     std::vector<SentArp> requests = sent.claims;
-    std::erase_if(requests, [](const SentArp& arp) { return arp.packet.message.target_address == arp.packet.message.sender_address; });
+    std::erase_if(requests, [](const SentArp& arp) {
+      return arp.packet.message.target_address == arp.packet.message.sender_address;
+    });
     return requests;
   };
   const Frame reply = make_arp_frame(

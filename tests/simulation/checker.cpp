@@ -156,8 +156,8 @@ void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes p
 void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet) {
   const Tag tag = get_tag(packet);
   const bool is_bridged = calls_[tag.call].is_bridged;
-  check_promise(tag.call == session_call && tag.leg == (is_bridged ? leg ^ 1 : leg), "P2: a packet of call {} leg {} reached session {} leg {}",
-                tag.call, tag.leg, session_call, leg);
+  check_promise(tag.call == session_call && tag.leg == (is_bridged ? leg ^ 1 : leg),
+                "P2: a packet of call {} leg {} reached session {} leg {}", tag.call, tag.leg, session_call, leg);
   if (!packet::is_rtcp(packet) && !is_bridged) record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
 }
 
@@ -188,7 +188,7 @@ Duration Checker::get_longest_silence() const {
   for (const CallNumber number : live_calls_) {
     const Call& call = calls_.at(number);
     for (const Leg& leg : std::span(call.legs).first(call.leg_count)) {
-      oldest = std::min(oldest, leg.to_border.get_silence_start() + (is_moving(number) ? kPtime : 0ms));
+      oldest = std::min(oldest, leg.to_border.get_silence_start() + get_move_allowance(number, leg.to_border));
       if (!call.is_bridged) oldest = std::min(oldest, leg.to_engine.last_arrival);
     }
   }
@@ -199,7 +199,8 @@ void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view re
   ++packet_count_;
   if (!live_calls_.contains(tag.call)) return;
   check_gap(tag.call, stream, receiver);
-  if (expectations_.forbids_loss && !is_moving(tag.call) && stream.last_arrival > expectations_time_ && tag.sender == stream.last_tag.sender &&
+  if (expectations_.forbids_loss && get_move_allowance(tag.call, stream) == 0ms &&
+      stream.last_arrival > expectations_time_ && tag.sender == stream.last_tag.sender &&
       tag.packet_number != stream.last_tag.packet_number + 1) {
     throw Violation(
         fmt::format("P3: call {} lost a packet toward the {}{}", tag.call, receiver, format_history(tag.call, stream)));
@@ -209,9 +210,18 @@ void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view re
   if (stream.last_arrival >= stream.sender_delay_end) stream.sender_delay = {};
 }
 
+Duration Checker::get_move_allowance(CallNumber call, const Stream& stream) const {
+  const TimePoint now = scheduler_.get_time();
+  const TimePoint end_time = calls_.at(call).move_end_time;
+  if (expectations_.has_switchover && stream.last_tag.digit_number != 0 && stream.last_arrival < end_time) {
+    return now - stream.last_arrival;
+  }
+  return now < end_time ? kPtime : 0ms;
+}
+
 void Checker::check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const {
   const Duration gap = scheduler_.get_time() - std::max(stream.get_silence_start() + kPtime, expectations_time_);
-  if (gap - (is_moving(call) ? kPtime : 0ms) <= expectations_.max_gap) return;
+  if (gap - get_move_allowance(call, stream) <= expectations_.max_gap) return;
   throw Violation(fmt::format("P3: call {} has a gap of {} ms at the {}{}", call, to_milliseconds(gap), receiver,
                               format_history(call, stream)));
 }

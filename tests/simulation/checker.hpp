@@ -15,6 +15,8 @@ struct Expectations {
   Duration max_gap = Duration::max();
   bool forbids_loss = false;
   bool forbids_refusals = false;
+  // A move is a change of the source, so it may then cost the rest of a digit.
+  bool has_switchover = false;
 };
 
 // Returns whether the relay names the lack of any working engine as the cause of the refusal `response`.
@@ -120,7 +122,8 @@ class Checker {
   };
 
   void record_arrival(const Tag& tag, Stream& stream, std::string_view receiver);
-  bool is_moving(CallNumber call) const { return scheduler_.get_time() < calls_.at(call).move_end_time; }
+  // Returns the time for which a move of `call` may have interrupted `stream`.
+  Duration get_move_allowance(CallNumber call, const Stream& stream) const;
   void check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const;
   std::string format_history(CallNumber call, const Stream& stream) const;
 

@@ -138,7 +138,8 @@ void Episode::change_voters() {
 }
 
 void Episode::switch_over() {
-  cluster_.environment.checker.set_expectations({kPtime, /*forbids_loss=*/true, /*forbids_refusals=*/true});
+  cluster_.environment.checker.set_expectations(
+      {.max_gap = kPtime, .forbids_loss = true, .forbids_refusals = true, .has_switchover = true});
   // If both relay and source change during a digit, its rest is dropped so that it is heard once.
   cluster_.environment.changes_source_during_digits = false;
   cluster_.get_relay(active_).request_switchover();

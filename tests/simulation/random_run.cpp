@@ -111,7 +111,8 @@ class RandomRun {
     const std::size_t index = scheduler_.draw_index(10);
     if (index < calls.size()) {
       // The cost of a bridge is 1.
-      if (direct_random_.draw_event(0.6) && border.move_call(calls[index], make_admission_check("the move of a call", 1))) {
+      if (direct_random_.draw_event(0.6) &&
+          border.move_call(calls[index], make_admission_check("the move of a call", 1))) {
         return scheduler_.draw_duration(60ms);
       }
       scheduler_.draw_event(0.3) ? border.audit_call(calls[index])
@@ -132,7 +133,8 @@ class RandomRun {
   }
 
   void start_bridge(Border& border) {
-    const Signaling signaling = !options_.is_http_only && direct_random_.draw_event(0.5) ? Signaling::ng : Signaling::http;
+    const Signaling signaling =
+        !options_.is_http_only && direct_random_.draw_event(0.5) ? Signaling::ng : Signaling::http;
     const proto::Call call = border.describe_bridge(signaling);
     border.start_call(call, make_admission_check("direct call " + call.id(), 0), signaling);
   }
@@ -188,7 +190,9 @@ class RandomRun {
   RandomStream direct_random_ = scheduler_.derive_stream("direct");
   // The share of bridges among the setups. In one seed of five, a group's calls are all bridges or all not.
   const double bridge_probability_ =
-      options_.omits_direct_calls ? 0 : std::array{0.0, 0.2, 0.3, 0.3, 0.3, 0.4, 0.4, 0.5, 0.6, 1.0}[direct_random_.draw_index(10)];
+      options_.omits_direct_calls
+          ? 0
+          : std::array{0.0, 0.2, 0.3, 0.3, 0.3, 0.4, 0.4, 0.5, 0.6, 1.0}[direct_random_.draw_index(10)];
   Cluster cluster_;
   const Topology& topology_ = cluster_.environment.topology;
   Checker& checker_ = cluster_.environment.checker;
