@@ -31,6 +31,7 @@ class Lab:
         (directory / "engines.toml").write_text(
             f"traffic.calls = 0\n[cluster]\nengine_type = 'rtpengine'\nengines = {arguments.engines}\n"
             f"engine_capacity = {arguments.capacity}\nborder_controllers = 1\n"
+            "relay_config = '''[calls]\ndirect = false'''\n"
             f"relay_threads = {max(2, arguments.reduced_rate_calls // CALLS_PER_RELAY_THREAD)}\n")
         self.run_lab("up", directory / "engines.toml", "--network", "xdp", "--direct-links", "--client-namespace",
                      self.namespace)

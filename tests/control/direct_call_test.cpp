@@ -35,7 +35,7 @@ class DirectRuleTest : public ScriptedGroupTest {
 
   void replace_active() {
     get_active().is_running = false;
-    start_epoch(1, false, {2});
+    start_epoch(1, {2});
     wait_until_serving();
   }
 };
