@@ -261,7 +261,8 @@ class Planner {
     relay.id = static_cast<RelayId>(index % size_.relays);
     relay.groups = {group};
     set_media_address(relay, kMediaNetwork.address + (kRelayAddressOffset + group * 256 + to_underlying(relay.id)));
-    relay.thread_count = count_forwarding_threads(kRelayBudget, plan_.groups[group].traffic_share, size_.relay_threads);
+    // A direct packet is received and sent once, but passes two workers.
+    relay.thread_count = count_threads(kRelayBudget, plan_.groups[group].traffic_share, size_.relay_threads);
     if (size_.relay_threads == 0) {
       const double worker_count = std::min({load_.leg_count * plan_.groups[group].traffic_share / kLegsPerWorker,
                                             plan_.settings.core_count * kRelayBudget.core_share, 32.0});

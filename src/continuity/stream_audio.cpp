@@ -8,6 +8,8 @@ namespace {
 constexpr int kScorePerCorrection = 10;
 // After a shorter pause, no packet of a stream with ordinary jitter lags by kMaxTimestampLag.
 constexpr StreamTime kMinBacklogPause = kMaxTimestampLag - kTimestampWindow / 2;
+// Also the most audio that an engine loses if it restarts with the SSRC and the recent counters of its predecessor.
+constexpr StreamTime kMaxDelayAcrossPins = 100ms;
 
 }  // namespace
 
@@ -17,6 +19,12 @@ Verdict Stream::translate_audio(InputPacket& packet, const Context& context) {
     // While it waited for confirmation, a later digit has ended its anchor.
     if (!is_anchored() && local_.sequencer.is_restart_candidate(packet.get_arrival()))
       return Verdict::unconfirmed_source;
+    // A source that goes on under a new pin, as that of a call that has moved, may have had this packet overtaken.
+    if (has_anchor_of_earlier_pin() && packet.header.ssrc == mapping_->anchor.source_ssrc && local_.has_sent_packet &&
+        packet.arrival_time - get_audio_time() < kMaxDelayAcrossPins &&
+        is_late_audio(map_counters(packet.header), context.now)) {
+      return Verdict::late_or_duplicate;
+    }
     const std::uint32_t max_delay = to_ticks(kMaxReorderDelay, packet.clock_rate);
     if (local_.digits.has_overtaken_audio(packet.header, max_delay) || precedes_fixed_digit(packet.header, max_delay))
       return Verdict::late_or_duplicate;

@@ -43,6 +43,17 @@ TEST_F(RepinTest, OnlyTheFirstPacketPrecedesTheAnchor) {
   EXPECT_EQ(get_timestamp_step(11), 160);
 }
 
+TEST_F(RepinTest, SourceThatGoesOnUnderTheNewPinRepeatsNoAudio) {
+  const TestPacket duplicate{.header = output.at(8).header};
+  EXPECT_EQ(send_packet(duplicate), Verdict::late_or_duplicate);
+  EXPECT_EQ(send_packet(first_source.make_audio(context.now)), Verdict::forward);
+}
+
+TEST_F(RepinTest, SourceThatRestartsItsCountersUnderTheNewPinIsHeardAfter100Ms) {
+  advance_time(60ms);
+  EXPECT_EQ(send_packet({.header = output.at(0).header}), Verdict::forward);
+}
+
 TEST_F(RepinTest, AStandbyWithoutTheAnchorStartsAboveTheFirstPacket) {
   send_first_packet();
   take_over();

@@ -125,6 +125,8 @@ void Checker::check_continuity(std::size_t group, Bytes packet, std::uint16_t ep
   }
   leg.early_ssrc = call.leg_count == 0 ? std::optional(ssrc) : std::nullopt;
   const auto get_uncommitted_duration = [&](std::uint16_t previous_epoch, TimePoint previous_time) {
+    // The sender of a bridged call goes on during an outage, with up to two packets per ptime, and no node sees them.
+    if (call.is_bridged) return 2 * (send_time - previous_time);
     const EpochTimes& times = epoch_times_[{group, previous_epoch}];
     return times.last_frame_time - std::min(times.last_frame_time, std::max(times.replacement_time, previous_time));
   };
@@ -223,7 +225,8 @@ Duration Checker::get_move_allowance(CallNumber call, const Stream& stream) cons
   if (expectations_.has_switchover && stream.last_tag.digit_number != 0 && stream.last_arrival < end_time) {
     return now - stream.last_arrival;
   }
-  return now < end_time ? kPtime : 0ms;
+  // The rest of a digit also waits for the packet that the move has lost.
+  return now < end_time ? 2 * kPtime : 0ms;
 }
 
 void Checker::check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const {
