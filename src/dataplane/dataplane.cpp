@@ -87,6 +87,7 @@ Dataplane::Dataplane(DataplaneConfig config, port::Port& port, std::function<Tim
   for (std::size_t index = 0; index < port.get_queue_count(); ++index) {
     prefault_queue(shared.channels[index].commands);
     prefault_queue(shared.channels[index].events);
+    prefault_queue(shared.channels[index].final_statistics);
     for (auto& batches = shared.channels[index].direct_batches; batches.size() < port.get_queue_count();) {
       batches.emplace_back(WorkerChannel::kDirectBatchCapacity);
     }
@@ -142,6 +143,10 @@ void Dataplane::poll_events(std::vector<Event>& events) {
     });
     if (state_->links[index].has_backlog()) state_->links[index].flush_commands();
   }
+}
+
+void Dataplane::take_final_statistics(std::vector<FinalLegStatistics>& statistics) {
+  for (WorkerChannel& channel : state_->shared.channels) channel.final_statistics.pop(std::back_inserter(statistics));
 }
 
 void Dataplane::set_peer_media_addresses(const std::vector<Ipv4Address>& addresses) {

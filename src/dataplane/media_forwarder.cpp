@@ -130,6 +130,9 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   if (!rtp) [[unlikely]] {
     return context_.count_drop(DropReason::malformed_media);
   }
+  if (flow.is_filtered) [[unlikely]] {
+    if (drop_blocked_rtp(frame, leg)) return;
+  }
   if (table_.has_overtaken_frames(leg, port::Direction::to_engine) || is_late_from_peer(frame, flow, rtp->header))
       [[unlikely]] {
     if (!is_event_type(leg, port::Direction::to_engine, rtp->header.payload_type))
@@ -193,6 +196,16 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   send_rtp_to_remote(frame, leg.outbound, next_hop, header);
 }
 
+// A blocked packet counts as received, so that the leg's statistics show no loss.
+[[gnu::noinline]] bool MediaForwarder::drop_blocked_rtp(const MediaFrame& frame, Leg& leg) {
+  const packet::RtpPacket rtp = *packet::parse_rtp(frame.media);
+  const PayloadClass payload_class = leg.remote_payload_types.get_class(rtp.header.payload_type);
+  if (!legs_.get_blocker().is_blocked(frame.slot, rtp, payload_class, context_.now)) return false;
+  record_rtp(frame, leg, rtp.header);
+  context_.count_drop(DropReason::blocked);
+  return true;
+}
+
 void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   arrival_time_us_ = (context_.now - context_.activation_time) / 1us;
   // With a virtual MAC, no neighbor has to learn anything.
@@ -240,9 +253,10 @@ bool MediaForwarder::is_from_peer(const MediaFrame& frame) const {
 void MediaForwarder::forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg) {
   const auto compound = packet::parse_rtcp(frame.media);
   if (!compound) return context_.count_drop(DropReason::malformed_media);
-  if (const auto output = leg.stream.find_output(context_.stream_context)) {
-    update_receiver_report(leg.receiver_report, *compound, leg.outbound.ssrc, *output);
-  }
+  table_.get_meter(leg).record_received_rtcp(*compound, frame.media.size(), leg.outbound.ssrc,
+                                             leg.stream.find_output(context_.stream_context),
+                                             context_.get_group_time());
+  leg.has_new_quality = true;
   const MacAddress* const next_hop = leg.is_direct() ? nullptr : resolve_engine(frame, leg.inbound);
   if (next_hop == nullptr && !leg.is_direct()) return;
   std::array<std::uint8_t, kMaxUdpPayloadSize> buffer;
@@ -265,6 +279,7 @@ void MediaForwarder::forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg)
   const std::size_t size = leg.rtcp_translator.translate_to_remote(
       *compound, leg.outbound.ssrc, leg.stream.find_source(context_.stream_context), buffer.data());
   if (size == 0) return context_.count_drop(DropReason::untranslatable_rtcp);
+  table_.get_meter(leg).record_sent_rtcp({buffer.data(), size}, context_.get_group_time());
   Endpoint local = context_.config.endpoint_space.get_endpoint(frame.slot);
   if (!leg.rtcp_mux) ++local.port;
   WorkerContext::add_count(context_.channel.counters.to_remote_packet_count);

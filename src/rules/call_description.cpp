@@ -1,6 +1,7 @@
 #include "rules/call_description.hpp"
 
 #include "common/endpoint_proto.hpp"
+#include "common/media_controls.hpp"
 #include "common/payload_formats.hpp"
 #include "common/stack_message.hpp"
 #include "rules/direct_route.hpp"
@@ -60,6 +61,7 @@ CallDescription::CallDescription(const proto::Call& call, SerializedCall seriali
     : cost(call.cost()),
       is_emergency(call.is_emergency()),
       is_ringing(call.is_ringing()),
+      has_controls(call.has_controls()),
       liveness(call.liveness()),
       serialized(std::move(serialized_call)) {
   if (call.has_request_order()) request_order = call.request_order();
@@ -68,6 +70,9 @@ CallDescription::CallDescription(const proto::Call& call, SerializedCall seriali
   if (call.service().type() == proto::Service::TYPE_BRIDGE && call.legs_size() == 2) {
     for (const int index : {0, 1})
       maps_payload_types |= !map_payload_types(call, index).value_or(PayloadTypeMap{}).is_empty();
+  }
+  for (int index = 0; has_controls && index < call.legs_size(); ++index) {
+    legs[index].has_blocks = blocks_packets(get_effective_blocks(call, index));
   }
   if (call.candidate_legs_size() != call.legs_size()) return;
   for (int index = 0; const proto::Leg& candidate : call.candidate_legs()) {

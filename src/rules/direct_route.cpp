@@ -1,5 +1,6 @@
 #include "rules/direct_route.hpp"
 
+#include "common/media_controls.hpp"
 #include "common/payload_formats.hpp"
 
 namespace pomona::rules {
@@ -7,8 +8,8 @@ namespace pomona::rules {
 bool needs_engine(const proto::Call& call) {
   const proto::Service& service = call.service();
   return call.requires_engine() || call.may_need_conversion() || service.type() != proto::Service::TYPE_BRIDGE ||
-         service.record() || !service.engine_parameters().empty() || call.legs_size() != 2 ||
-         !map_payload_types(call, 0) || !map_payload_types(call, 1);
+         service.record() || has_engine_controls(call) || !service.engine_parameters().empty() ||
+         call.legs_size() != 2 || !map_payload_types(call, 0) || !map_payload_types(call, 1);
 }
 
 std::optional<PayloadTypeMap> map_payload_types(const proto::Call& call, int index) {

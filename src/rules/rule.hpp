@@ -17,6 +17,7 @@
 
 #include "common/endpoint_proto.hpp"
 #include "rules/call_description.hpp"
+#include "rules/engine_history.hpp"
 
 namespace pomona::rules {
 
@@ -68,13 +69,15 @@ struct Rule {
   // See PutRule.direct_token.
   PinToken direct_token = PinToken::none;
   std::uint32_t cost = 0;
-  bool is_emergency = false;
+  // An Epoch; 0 if the active that created the rule did not state it.
+  std::uint32_t creation_epoch : 24 = 0;
+  bool is_emergency : 1 = false;
   bool is_ringing : 1 = false;
   // See CallDescription::maps_payload_types. Few calls have a map, so it is derived from `call` when it is needed.
   bool maps_payload_types : 1 = false;
   // A proto::Liveness.
-  std::uint8_t liveness = proto::LIVENESS_KNOWN;
-  bool has_request_order = false;
+  std::uint8_t liveness : 2 = proto::LIVENESS_KNOWN;
+  bool has_request_order : 1 = false;
   // Position in the CallSet of its engine, or in that of the direct or the unpinned calls.
   std::uint32_t call_set_index = 0;
   std::uint32_t version = 0;
@@ -86,6 +89,7 @@ struct Rule {
   absl::InlinedVector<Leg, 1> legs;
   SerializedCall call;
   std::forward_list<proto::RecordingPart> recordings;
+  EngineHistory engine_history;
 
   std::optional<std::uint64_t> get_request_order() const {
     return has_request_order ? std::optional(request_order) : std::nullopt;

@@ -166,7 +166,8 @@ void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes p
 void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet) {
   const Tag tag = get_tag(packet);
   const bool is_bridged = calls_[tag.call].is_bridged;
-  check_promise(tag.call == session_call && tag.leg == (is_bridged ? leg ^ 1 : leg),
+  // A re-INVITE of the callee creates a lost call again with its legs swapped.
+  check_promise(tag.call == session_call && (tag.leg == (is_bridged ? leg ^ 1 : leg) || calls_[tag.call].is_lost),
                 "P2: a packet of call {} leg {} reached session {} leg {}", tag.call, tag.leg, session_call, leg);
   if (!packet::is_rtcp(packet) && !is_bridged) record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
 }
@@ -207,6 +208,10 @@ Duration Checker::get_longest_silence() const {
 void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view receiver) {
   ++packet_count_;
   if (!live_calls_.contains(tag.call)) return;
+  // The first audio after a digit is the first that the new source orders.
+  if (TimePoint& end_time = calls_[tag.call].move_end_time; tag.digit_number != 0 && scheduler_.get_time() < end_time) {
+    end_time = std::max(end_time, scheduler_.get_time() + 3 * kPtime);
+  }
   check_gap(tag.call, stream, receiver);
   if (expectations_.forbids_loss && get_move_allowance(tag.call, stream) == 0ms &&
       stream.last_arrival > expectations_time_ && tag.sender == stream.last_tag.sender &&
