@@ -35,7 +35,6 @@ class CallService {
 
   void set_feature_level(FeatureLevel level) { feature_level_ = level; }
   void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
-  void set_feature_level(FeatureLevel level) { feature_level_ = level; }
   void set_has_media_outage(bool has_media_outage) { has_media_outage_ = has_media_outage; }
 
  private:
@@ -106,7 +105,6 @@ class CallService {
   FeatureLevel feature_level_ = FeatureLevel::release_0_2;
   bool has_standby_ = false;
   bool has_media_outage_ = false;
-  FeatureLevel feature_level_{};
   Allowance allowance_;
   OrphanStreams orphan_streams_{state_};
   // Each leg's latest report since idle_legs_start_time_.

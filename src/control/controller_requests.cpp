@@ -60,7 +60,6 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
   if (active_->tentative_changes.defer_request(request)) return true;
   executor_->calls.set_feature_level(assignment_.feature_level);
   executor_->calls.set_has_standby(replica_.is_durable());
-  executor_->calls.set_feature_level(assignment_.feature_level);
   executor_->calls.set_has_media_outage(executor_->engines.has_media_outage());
   PendingResponse pending = executor_->calls.execute_request(request.request);
   const Outcome outcome = pending.response.outcome;

@@ -35,8 +35,8 @@ LegDescription decode_leg(const proto::Leg& leg) {
           .remote_rtcp = decode_rtcp_endpoint(leg),
           .payload_types = decode_payload_types(leg, LegDirection::to_sbc),
           .remote_payload_types = decode_payload_types(leg, LegDirection::from_sbc),
-          .direction = leg.direction(),
           .ptime_ms = static_cast<std::uint16_t>(leg.ptime_ms()),
+          .direction = static_cast<std::uint8_t>(leg.direction()),
           .shares_endpoint = leg.shares_endpoint(),
           .rtcp_mux = leg.rtcp_mux()};
 }

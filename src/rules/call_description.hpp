@@ -43,8 +43,9 @@ struct LegDescription {
   // Of the RTP toward the SBC, and of that from it.
   PayloadTypeTable payload_types;
   PayloadTypeTable remote_payload_types;
-  proto::Direction direction = proto::SENDRECV;
   std::uint16_t ptime_ms = 0;
+  // A proto::Direction.
+  std::uint8_t direction = proto::SENDRECV;
   bool shares_endpoint : 1 = false;
   bool rtcp_mux : 1 = false;
   // Call.controls blocks some of its packets.
