@@ -66,7 +66,6 @@ class MediaForwarder {
   void forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg);
   void confirm_next_hop(const MediaFrame& frame, Leg& leg);
   void reject_rtp(const MediaFrame& frame, Leg& leg, continuity::Verdict verdict);
-  void record_rtp(const MediaFrame& frame, Leg& leg, const packet::RtpHeader& header) const;
   void send_rtp_to_peer_leg(const MediaFrame& frame, const Leg& leg, packet::RtpHeader header);
   const MacAddress* resolve_engine(const MediaFrame& frame, const InboundFlow& flow);
   void send_to_engine(const MediaFrame& frame, const InboundFlow& flow, const MacAddress& next_hop,
