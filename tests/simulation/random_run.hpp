@@ -13,6 +13,10 @@ struct RunOptions {
   bool has_only_basic_faults = false;
   // Every call stays on an engine.
   bool omits_direct_calls = false;
+  // Each group takes only the calls of its own border.
+  bool omits_claims = false;
+  // 0: each seed draws it.
+  std::size_t group_count = 0;
   bool prints_trace = false;
 };
 
