@@ -137,6 +137,9 @@ PendingResponse CallService::execute(const CreateCall& request) {
   if (durability_refusal_) return {.response = *durability_refusal_};
   const bool is_direct = can_be_direct(call, nullptr);
   if (has_media_outage_ && !is_direct) return {.response = make_media_outage_refusal()};
+  if (const Result<> result = state_.get_sbc_limiter().check_setup(call, state_.get_time()); !result) {
+    return {.response = {.outcome = Outcome::overloaded, .message = result.error()}};
+  }
   if (config_.max_packet_rate != 0 && !call.is_emergency &&
       table_.get_packet_rate() + rules::compute_packet_rate(call.legs, is_direct) > config_.max_packet_rate) {
     return {.response = make_failure(Outcome::overloaded, "the call would exceed media.max_packet_rate, which is {}",
@@ -167,6 +170,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
   state.set_creation_time_us(state_.get_time().count());
   state.set_service_start_time_us(state_.get_time().count());
   ++counters_.created_call_count;
+  state_.get_sbc_limiter().record_setup(call);
   PendingResponse result = put_rule(std::move(state), call, *route, request.fingerprint);
   // No engine can refuse it, but the lack of a fence still can.
   if (is_direct && !responses_.is_holding()) result.undo.reset();

@@ -12,6 +12,7 @@
 
 #include "common/cluster_secret.hpp"
 #include "common/group_prefix.hpp"
+#include "control/sbc_limit.hpp"
 
 namespace pomona::control {
 
@@ -32,7 +33,7 @@ struct Config {
   std::chrono::seconds port_quarantine = 4s;
   // The longest time that a request may be delayed or retried. 32 s is SIP's transaction timeout.
   std::chrono::seconds tombstone_lifetime = 32s;
-  // How long a new call waits for a standby, or for quota from a shared pool, before it is refused.
+  // How long a new call waits for a standby, or for an engine that may return, before it is refused.
   Duration admission_timeout = 500ms;
 
   // A bridge that needs no service gets no engine. Turn it off only if every call must pass an engine, which costs
@@ -41,6 +42,7 @@ struct Config {
 
   // The packets per second that a relay can forward, as RuleTable::get_packet_rate counts them. 0: no limit.
   std::uint64_t max_packet_rate = 0;
+  std::vector<SbcLimit> sbc_limits;
 
   std::chrono::seconds idle_timeout = 60s;
   // Applies instead while a call is on hold or has a leg that is not yet signaled.

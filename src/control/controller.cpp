@@ -329,18 +329,9 @@ void Controller::supervise_engines(TimePoint now) {
   active_->sessions.encode_changes();
 
   const rules::RuleTable& table = state_.get_table();
-  const placement::CapacityPlan plan(table.get_engines());
   if (responses_.is_holding()) check_fence(now);
-  std::uint64_t load = table.get_unpinned_calls().load + waiting_requests_.size();
-  for (const rules::Engine& engine : table.get_engines()) load += engine.calls.load;
-  proto::Demand demand;
-  demand.set_load(load);
-  demand.set_waiting_load(waiting_requests_.size());
-  demand.set_reserve(placement::compute_reserve(table.get_engines(), config_.reserve_policy));
-  demand.set_quota(plan.get_total_quota());
-  demand.set_engine_count(plan.get_engine_count());
   if (get_repin_batch_time() != TimePoint::max()) engine_links_.defer_activation();
-  engine_links_.finish_round(demand, probe_interval, !waiting_requests_.empty());
+  engine_links_.finish_round(probe_interval, !waiting_requests_.empty());
 }
 
 void Controller::check_fence(TimePoint now) {

@@ -52,11 +52,11 @@ struct Leg : LegDescription {
   bool is_detached = false;
   bool is_rtcp_detached = false;
   // Its endpoint may belong to another call by now, so it sends nothing until a packet arrives from there.
-  bool is_unconfirmed = false;
+  bool is_unconfirmed : 1 = false;
   // See LegState.is_claim_pending.
-  bool is_claim_pending = false;
+  bool is_claim_pending : 1 = false;
   // See CallDescription::has_candidate. Few legs have one, so it is parsed from Rule::call when it is needed.
-  bool has_candidate = false;
+  bool has_candidate : 1 = false;
   LegSlot slot{};
   Ssrc ssrc{};
   EncodedMapping mapping;

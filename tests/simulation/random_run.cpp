@@ -35,7 +35,6 @@ Topology draw_topology(Scheduler& scheduler, bool is_capacity_short, RunOptions 
   topology.engine_capacities.resize(2 + scheduler.draw_index(3));
   if (topology.group_count == 3 && scheduler.draw_event(0.5)) {
     topology.group_count = 4;
-    topology.max_served_group_count = 2 + scheduler.draw_index(2);
     topology.engine_capacities.resize(6);
   }
   for (std::uint32_t& capacity : topology.engine_capacities) {
@@ -69,7 +68,7 @@ class RandomRun {
     wait_until_settled();
     cluster_.environment.duplicate_probability = 0.2;
     for (std::size_t group = 0; group < topology_.group_count; ++group) {
-      scheduler_.repeat_task([this, group] { return change_calls(cluster_.get_border(group)); });
+      scheduler_.repeat_task([this, group] { return change_calls(group); });
     }
     for (int episode = 0; episode < kEpisodeCount; ++episode) {
       expect_full_service();
@@ -124,7 +123,8 @@ class RandomRun {
                               : *candidates.at(scheduler_.draw_index(candidates.size()));
   }
 
-  Duration change_calls(Border& border) {
+  Duration change_calls(std::size_t group) {
+    Border& border = cluster_.get_border(group);
     checker_.check_running_gaps();
     const std::vector<CallNumber> calls = border.list_live_calls();
     // Tends toward five live calls.
@@ -132,41 +132,43 @@ class RandomRun {
     if (index < calls.size()) {
       // The cost of a bridge is 1.
       if (direct_random_.draw_event(0.6) &&
-          border.move_call(calls[index], make_admission_check("the move of a call", 1))) {
+          border.move_call(calls[index], make_admission_check(group, "the move of a call", 1))) {
         return scheduler_.draw_duration(60ms);
       }
       scheduler_.draw_event(0.3) ? border.audit_call(calls[index])
                                  : border.end_call(calls[index], scheduler_.draw_event(0.2));
     } else if (border.get_pending_request_count() < 10) {
-      direct_random_.draw_event(bridge_probability_) ? start_bridge(border) : start_engine_call(border);
+      direct_random_.draw_event(bridge_probability_) ? start_bridge(group, border) : start_engine_call(group, border);
     }
     return scheduler_.draw_duration(60ms);
   }
 
-  void start_engine_call(Border& border) {
+  void start_engine_call(std::size_t group, Border& border) {
     proto::Call call = border.describe_call(1 + scheduler_.draw_index(2));
     call.set_cost(1 + scheduler_.draw_index(2));
     call.set_is_emergency(scheduler_.draw_event(0.2));
     const bool uses_ng = !options_.is_http_only && call.legs_size() == 2 && scheduler_.draw_event(0.6);
-    border.start_call(call, make_admission_check("call " + call.id(), call.cost(), call.is_emergency()),
+    border.start_call(call, make_admission_check(group, "call " + call.id(), call.cost(), call.is_emergency()),
                       uses_ng ? Signaling::ng : Signaling::http);
   }
 
-  void start_bridge(Border& border) {
+  void start_bridge(std::size_t group, Border& border) {
     const Signaling signaling =
         !options_.is_http_only && direct_random_.draw_event(0.5) ? Signaling::ng : Signaling::http;
     const proto::Call call = border.describe_bridge(signaling);
-    border.start_call(call, make_admission_check("direct call " + call.id(), 0), signaling);
+    border.start_call(call, make_admission_check(group, "direct call " + call.id(), 0), signaling);
   }
 
   // Returns the handler for the response to a request, sent now, that needs `cost` units on an engine.
-  ResponseHandler make_admission_check(std::string subject, std::uint32_t cost, bool is_emergency = false) {
+  ResponseHandler make_admission_check(std::size_t group, std::string subject, std::uint32_t cost,
+                                       bool is_emergency = false) {
     const bool must_succeed = (!is_capacity_short_ || cost == 0) && checker_.get_expectations().forbids_refusals;
     return [=, this, start_time = scheduler_.get_time()](const control::Response& response) {
       if (scheduler_.get_time() - start_time > kMaxRequestAge) return;
-      const bool may_refuse = !must_succeed || !checker_.get_expectations().forbids_refusals ||
-                              (!is_emergency && cost > 0 && response.outcome == control::Outcome::no_capacity &&
-                               cluster_.is_pool_full(cost, episode_ ? episode_->crashed_engine_index : std::nullopt));
+      const bool may_refuse =
+          !must_succeed || !checker_.get_expectations().forbids_refusals ||
+          (!is_emergency && cost > 0 && response.outcome == control::Outcome::no_capacity &&
+           cluster_.is_share_full(group, cost, episode_ ? episode_->crashed_engine_index : std::nullopt));
       if (response.outcome == control::Outcome::ok || (may_refuse && control::is_refusal(response.outcome))) return;
       cluster_.trace_status();
       throw Violation(fmt::format("liveness: {} failed: {}", subject, response.message));
