@@ -551,7 +551,9 @@ PendingResponse CallService::put_rule(proto::PutRule state, const rules::CallDes
 Response CallService::describe_new_call(const GetCall& request) const {
   if (durability_refusal_) return *durability_refusal_;
   const auto has_quota = [](const rules::Engine& engine) { return engine.record.is_up() && engine.record.quota() > 0; };
-  if (has_media_outage_ || std::ranges::none_of(table_.get_engines(), has_quota)) return make_media_outage_refusal();
+  if (has_media_outage_ || std::ranges::none_of(table_.get_engines(), has_quota)) {
+    return config_.admits_direct_calls(feature_level_) ? make_not_found(request.id) : make_media_outage_refusal();
+  }
   // After a takeover or a pause of this relay, the engines are up but take no call until they have answered again.
   const auto is_unconfirmed = [&](const rules::Engine& engine) {
     return engine.accepts_calls() && links_.get_responsiveness(engine) == Responsiveness::unconfirmed;

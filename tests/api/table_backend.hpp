@@ -24,6 +24,7 @@ class TableBackend : public api::Backend, private control::Effects {
 
   explicit TableBackend(std::uint32_t address_count = 1, std::uint32_t port_count = 8192)
       : config_(make_config(address_count, port_count)) {
+    config_.allows_direct_calls = false;
     calls_.set_feature_level(kFeatureLevel);
     state_.execute_command([](proto::Command& command) {
       proto::EngineRecord& engine = *command.mutable_put_engine();
@@ -153,10 +154,10 @@ class TableBackend : public api::Backend, private control::Effects {
         control::Response{control::Outcome::no_standby, "the group has no confirmed standby"});
   }
 
-  // Until then every call gets the engine, as in a group at feature level 0.
+  // Until then every call gets the engine.
   void allow_direct_calls() {
     const std::lock_guard lock(mutex_);
-    calls_.set_feature_level(kFeatureLevel);
+    config_.allows_direct_calls = true;
   }
 
   void mark_engine_down() {

@@ -13,6 +13,8 @@ class Route : public Dialog {
 
 TEST_F(Route, PlainCallHasNoEngineEvenIfNoneIsUp) {
   backend.mark_engine_down();
+  EXPECT_EQ(send_command("query", {"a", "b"}, "", {{"flags", boost::json::array{"probe", "new-call"}}}).at("result"),
+            "ok");
   send_offer({"a"}, make_sdp(4000, "0 8 101\r\na=rtpmap:101 telephone-event/8000"));
   EXPECT_TRUE(is_direct());
   send_answer({"a", "b"}, make_sdp(5000, "8 18 96\r\na=rtpmap:96 telephone-event/8000\r\na=ptime:30"));
