@@ -328,7 +328,6 @@ void Controller::supervise_engines(TimePoint now) {
   // Deletions precede the QuotaCommit that they allow.
   active_->sessions.encode_changes();
 
-  const rules::RuleTable& table = state_.get_table();
   if (responses_.is_holding()) check_fence(now);
   if (get_repin_batch_time() != TimePoint::max()) engine_links_.defer_activation();
   engine_links_.finish_round(probe_interval, !waiting_requests_.empty());
