@@ -267,7 +267,9 @@ Transaction::Step Transaction::delete_call(Reply reply, std::vector<std::uint64_
 Transaction::Step Transaction::handle_write(const control::Response& response) {
   const Outcome outcome = response.outcome;
   const bool is_read_stale = outcome == Outcome::version_mismatch || outcome == Outcome::conflict;
-  if (is_read_stale && ++attempt_count_ < kMaxAttemptCount) return repeat_read();
+  // A retransmitted first offer shares the refusal of its original, which has then left no call.
+  const bool may_lack_call = outcome == Outcome::no_capacity && command_.is_initial_offer() && attempt_count_ == 0;
+  if ((is_read_stale || may_lack_call) && ++attempt_count_ < kMaxAttemptCount) return repeat_read();
   if (phase_ == Phase::deleting && outcome == Outcome::not_found) return make_unknown_delete_reply(command_);
   if (phase_ == Phase::deleting && outcome == Outcome::duplicate) return make_reply("ok");
   const bool is_transient =

@@ -199,14 +199,18 @@ TEST_F(FrontEnd, SendsLoadLimitForNewCallsOnly) {
 }
 
 TEST_F(FrontEnd, SendsLoadLimitForARetransmittedFirstOfferWhoseWriteIsRefused) {
-  const std::string datagram =
-      encode_command("offer", {"a"}, make_sdp(4000), {{"supports", json::array{"load limit"}}});
-  send_datagram(datagram);
-  backend.hold_responses();
-  send_datagram(datagram);
-  backend.force_response(control::Response{control::Outcome::overloaded, "no engine answers the new active"});
-  backend.release_responses();
-  EXPECT_EQ(decode_reply(replies.at(0).payload).at("result"), "load limit");
+  for (const control::Outcome outcome : {control::Outcome::overloaded, control::Outcome::no_capacity}) {
+    call_id = std::to_string(to_underlying(outcome));
+    const std::string datagram =
+        encode_command("offer", {"a"}, make_sdp(4000), {{"supports", json::array{"load limit"}}});
+    backend.force_response(std::nullopt);
+    send_datagram(datagram);
+    backend.hold_responses();
+    send_datagram(datagram);
+    backend.force_response(control::Response{outcome, "no engine answers the new active"});
+    backend.release_responses();
+    EXPECT_EQ(decode_reply(replies.at(0).payload).at("result"), "load limit");
+  }
 }
 
 TEST_F(FrontEnd, EngineRefusalIsAnErrorWithItsCause) {
