@@ -84,7 +84,8 @@ bool Stream::is_late_or_duplicate(const packet::RtpHeader& header, const Context
 
 bool Stream::precedes_sent_packet(const packet::RtpHeader& header, const Context& context) {
   enter_epoch(context);
-  if (!is_current_source(header.ssrc)) return false;
+  // The pending mapping may end this anchor, so a held packet is judged after its commit.
+  if (!is_current_source(header.ssrc) || local_.is_blocked) return false;
   const RtpCounters sent =
       local_.has_sent_packet ? RtpCounters{hot_.highest_sequence, hot_.highest_timestamp} : passed_;
   return map_counters(header).is_within({sent.sequence - 1, sent.timestamp - 1});

@@ -48,6 +48,10 @@ void Announcer::defend_address(Ipv4Address address) {
 }
 
 void Announcer::send_due_announcements() {
+  // A guard that has missed the announcements of this epoch drops all its packets.
+  if (const bool is_up = context_.shared.is_media_link_up; std::exchange(was_link_up_, is_up) != is_up && is_up) {
+    defend_address(context_.config.endpoint_space.first_address);
+  }
   if (const MacAddress mac = context_.get_announced_mac(); std::exchange(announced_mac_, mac) != mac)
     start_cache_update();
   if (context_.is_first_worker() && context_.now >= last_announcement_time_ + interval_) {

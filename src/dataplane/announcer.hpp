@@ -40,6 +40,7 @@ class Announcer {
   // Where the rotation through the virtual IPs began, and how far it has come.
   std::uint32_t first_address_index_ = 0;
   std::uint32_t announcement_count_ = 0;
+  bool was_link_up_ = true;
 
   MacAddress announced_mac_ = context_.service_mac;
 

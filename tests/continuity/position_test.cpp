@@ -302,6 +302,20 @@ TEST_F(PositionTest, PacketsThatWaitAtASwitchoverDoNotPrecedeAnySentOne) {
   EXPECT_FALSE(stream.precedes_sent_packet(source.make_audio(context.now - 10ms).header, context));
 }
 
+TEST_F(PositionTest, AudioWhoseCountersHaveSteppedBackWithADigitDoesNotPrecedeASentPacket) {
+  source.clock_rate = 4000;
+  send_audio(source, 50);
+  switch_over();
+  commits_at_once = false;
+  advance_time(20ms);
+  source.sequence_number -= 45;
+  send_packet(source.make_event(1, context.now, 0));
+  const TestPacket audio = source.make_audio(context.now);
+  EXPECT_FALSE(stream.precedes_sent_packet(audio.header, context));
+  commit_proposal();
+  EXPECT_FALSE(stream.precedes_sent_packet(audio.header, context));
+}
+
 TEST_F(PositionTest, SwitchoverWithinADigitLosesNoPacketIfReorderedAudioNeedsANewAnchor) {
   send_audio(source, 23);
   const StreamTime start_time = context.now + 20ms;

@@ -98,6 +98,18 @@ TEST_F(ArpTest, AnnouncesTheFirstAddressToEnginesAndProxiesByUnicast) {
   for (const Host& host : {kEngine, kProxy}) EXPECT_GE(count_claims(host.mac, 100ms), 2U);
 }
 
+TEST_F(ArpTest, AnnouncesAtOnceWhenTheLinkReturns) {
+  activate_relay();
+  advance_time(20s);
+  const auto reachable_hosts = std::exchange(hosts, {});
+  advance_time(1s);
+  while (count_claims(packet::kBroadcastMac, 5ms) == 0) {
+  }
+  advance_time(300ms);
+  hosts = reachable_hosts;
+  EXPECT_EQ(count_claims(packet::kBroadcastMac, 100ms), 1U);
+}
+
 // keepalived issue 166.
 TEST_F(ArpTest, AnswersARivalAtOnceButAtALimitedRate) {
   activate_relay();
