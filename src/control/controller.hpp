@@ -46,6 +46,7 @@ class Controller {
 
   // Replaces Config::group_prefixes and Config::group_addresses.
   void set_groups(std::vector<GroupPrefix> prefixes, std::map<GroupId, Ipv4Address> addresses = {});
+  void set_sbc_limits(const std::vector<SbcLimit>& limits) { state_.get_sbc_limiter().set_limits(limits, get_table()); }
   replication::LogIndex get_last_log_index() const { return replica_.get_last_index(); }
   const replication::Replica& get_replica() const { return replica_; }
   Status get_status() const;
@@ -122,7 +123,6 @@ class Controller {
   std::optional<Response> find_durability_refusal() const;
   bool is_refusal_transient(Outcome outcome, TimePoint now);
   void retry_waiting_requests(TimePoint now);
-  bool may_gain_quota() const;
   Response make_redirect() const;
 
   bool has_committed_transaction() const;
