@@ -65,7 +65,11 @@ void Border::start_call(const proto::Call& description, const ResponseHandler& h
   const auto number = static_cast<CallNumber>(std::stoul(description.id()));
   Call& call = calls_[number] = {description, signaling};
   for (const proto::Leg& leg : description.legs()) call.remotes.push_back(to_endpoint(leg.remote()));
-  const auto handle_setup = [this, number, handle_response](const Response& response) {
+  const auto handle_setup = [this, number, handle_response,
+                             start_time = scheduler_.get_time()](const Response& response) {
+    if (scheduler_.get_time() + kMaxDuplicateDelay - start_time > control::Config{}.tombstone_lifetime) {
+      environment_.checker.record_overdue_setup(number);
+    }
     if (!calls_[number].is_abandoned) handle_response(response);
     finish_setup(number, response);
   };

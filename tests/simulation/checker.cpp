@@ -56,7 +56,7 @@ void Checker::record_call_end(CallNumber call) { live_calls_.erase(call); }
 
 void Checker::record_deletion(CallNumber call, bool is_drained) {
   calls_[call].drain_deadline = scheduler_.get_time() + (is_drained ? 0s : control::Config{}.drain_interval);
-  calls_[call].deletion_time = scheduler_.get_time();
+  if (!calls_[call].has_overdue_setup) calls_[call].deletion_time = scheduler_.get_time();
 }
 
 void Checker::record_mapping_loss(CallNumber call, TimePoint durable_time) {

@@ -49,6 +49,8 @@ class Checker {
   void record_mapping_loss(CallNumber call, TimePoint durable_time);
   // A call that was deleted since then may be listed again, but must still send nothing.
   void record_deletion_loss(CallNumber call, TimePoint durable_time);
+  // Copies of its setup may arrive after the tombstone of the first has expired, and create the call again.
+  void record_overdue_setup(CallNumber call) { calls_[call].has_overdue_setup = true; }
   // The call may be gone. A pending request may create it again, with other virtual endpoints and SSRCs.
   void record_call_loss(CallNumber call) { calls_[call].is_lost = true; }
   // The sender has given the relay a reason to hold the packet that is due now for up to `delay`.
@@ -107,6 +109,7 @@ class Checker {
     // From then on, no packet may reach the border.
     TimePoint drain_deadline = TimePoint::max();
     bool is_lost = false;
+    bool has_overdue_setup = false;
     // Absent if the deletion has not been acknowledged, or if no node can know of it any more.
     std::optional<TimePoint> deletion_time;
     // Set if it was reaped before its setup was acknowledged.

@@ -92,15 +92,23 @@ void Environment::send_heartbeat(Endpoint source, Endpoint destination, const st
 
 void Environment::record_chosen_view(std::size_t group, const failover::View& view) {
   failover::View& latest = chosen_views[group];
-  check_promise(view.epoch != latest.epoch || view.active == latest.active, "P5: epoch {} has two actives",
-                to_underlying(view.epoch));
+  // Founders that have lost their votes may choose a used epoch, but must not serve in it.
+  const bool is_founding = view.journals.empty() || latest.journals.empty();
+  check_promise(view.epoch != latest.epoch || view.active == latest.active || is_founding,
+                "P5: epoch {} has two actives", to_underlying(view.epoch));
   if (std::pair(view.epoch, view.sequence) <= std::pair(latest.epoch, latest.sequence)) return;
   if (view.epoch > latest.epoch) checker.record_stored_epoch(group, to_underlying(latest.epoch) + 1);
   latest = view;
   handle_view_change(group);
 }
 
+void Environment::record_active(std::size_t group, Epoch epoch, failover::Member active) {
+  check_promise(actives_[group].try_emplace(epoch, active).first->second == active, "P5: two relays serve in epoch {}",
+                to_underlying(epoch));
+}
+
 void Environment::forget_views(std::size_t group) {
+  actives_.erase(group);
   scheduler.add_trace("group {} has lost all files", group);
   chosen_views[group] = {};
   checker.forget_epochs(group);
@@ -118,9 +126,10 @@ void Environment::write_vote(Thread& thread, GroupId group, const failover::Vote
 
 void Environment::schedule_duplicate(std::size_t group, const Task& send_request) {
   if (!scheduler.draw_event(duplicate_probability)) return;
-  scheduler.schedule_task(scheduler.draw_scaled_duration(2s), [=, this, send_time = scheduler.get_time()] {
-    if (send_time > state_loss_times[group]) send_request();
-  });
+  scheduler.schedule_task(scheduler.draw_scaled_duration(kMaxDuplicateDelay),
+                          [=, this, send_time = scheduler.get_time()] {
+                            if (send_time > state_loss_times[group]) send_request();
+                          });
 }
 
 bool Environment::admit_relay_frame(std::size_t group, const Frame& frame, Duration transmit_delay) {

@@ -15,6 +15,8 @@ namespace pomona::simulation {
 
 using Frame = std::vector<std::uint8_t>;
 
+inline constexpr Duration kMaxDuplicateDelay = 2s;
+
 // The clocks of one boot of a host, as offsets from the scheduler's time.
 struct HostClocks {
   Duration monotonic_offset{};
@@ -33,6 +35,7 @@ class Environment {
   // Over the control network.
   void send_heartbeat(Endpoint source, Endpoint destination, const std::string& payload);
   void record_chosen_view(std::size_t group, const failover::View& view);
+  void record_active(std::size_t group, Epoch epoch, failover::Member active);
   // For a group in which no voter has any trace of its history.
   void forget_views(std::size_t group);
   const HostClocks& get_clocks(HostIndex host) const { return clocks_.at(host); }
@@ -43,8 +46,8 @@ class Environment {
   // Posts `handle_result` to `thread` once the vote is synced, unless its process ends first.
   void write_vote(Thread& thread, GroupId group, const failover::Vote& vote,
                   const std::function<void(Result<>)>& handle_result);
-  // With duplicate_probability, repeats a client's request up to 2 s later, unless the group may lose changes by then.
-  // It could not tell that copy from a new request.
+  // With duplicate_probability, repeats a client's request within kMaxDuplicateDelay, unless the group may lose changes
+  // by then. It could not tell that copy from a new request.
   void schedule_duplicate(std::size_t group, const Task& send_request);
 
   Scheduler& scheduler;
@@ -92,6 +95,8 @@ class Environment {
   // By host: how far its time source is off.
   std::vector<Duration> wall_clock_errors_;
   std::vector<HostClocks> clocks_;
+  // By group.
+  std::map<std::size_t, std::map<Epoch, failover::Member>> actives_;
   guard::EpochFilter guard_;
   // The switch's MAC table.
   absl::flat_hash_map<MacAddress, HostIndex> learned_hosts_;
