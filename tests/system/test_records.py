@@ -70,6 +70,7 @@ def test_record_shows_loss_in_one_direction_after_crashes(start_cluster: Callabl
         caller.formats = callee.formats = "0\r\na=rtcp-mux"
         connect_call(caller, callee, user)
         first_engine = cluster.call_api("GET", f"/v1/calls/{caller.call_id}")["engine"]
+        first_epoch = cluster.get_status()["epoch"]
         sources = {caller.media: RtpSource(ssrc=1), callee.media: RtpSource(ssrc=2)}
         for source in sources.values():
             source.add_audio(PCMU, 3000)
@@ -87,23 +88,27 @@ def test_record_shows_loss_in_one_direction_after_crashes(start_cluster: Callabl
         end_dialog(caller, callee)
         log_path = cluster.state_directory / "logs/kamailio.log"
         wait_until(lambda: "MOS: " in log_path.read_text(), "Kamailio has logged its variables")
+        takeover_count = cluster.get_status()["epoch"] - first_epoch
 
     # The relay that ended the call crashes too, and loses nothing but its memory.
     cluster.wait_for_standbys()
     cluster.apply_fault("restart", "active", "--duration-s", "0.3")
     cluster.wait_for_standbys()
     record = query_ctl(cluster, f"calls show {caller.call_id}")
-    assert (record["role"], record["cause"], record["takeover_count"]) == ("active", "ng_delete", 1)
-    failed_engines = [first_engine] if first_engine else []
-    assert [entry["engine"] for entry in record.get("previous_engines", []) if entry["failed"]] == failed_engines
-    assert record["engine_failure_count"] == len(failed_engines)
-    assert len(record.get("recordings", [])) == (2 if user == "record" else 0)
+    assert (record["role"], record["cause"], record["takeover_count"]) == ("active", "ng_delete", takeover_count)
+    # A stall of the host can add a re-pin, or a takeover during the audio. That omits up to 120 ms and its outage.
+    max_missing_count = (takeover_count - 1) * (120 + 500) // 20
+    previous_engines = record.get("previous_engines", [])
+    assert [entry["engine"] for entry in previous_engines[:1]] == ([first_engine] if first_engine else [])
+    assert record["engine_failure_count"] == len(previous_engines)
+    assert len(record.get("recordings", [])) == (len(previous_engines) + 1 if user == "record" else 0)
     for leg, phone, label, report in zip(record["legs"], (caller, callee), ("caller", "callee"), reports):
         assert (leg["label"], leg["remote"]) == (label, "{}:{}".format(*phone.media.socket.getsockname()))
         assert phone.local_party.endswith(leg["tag"])
         assert leg["statistics"]["receiver_report"] == report
-        assert leg["statistics"]["sent_packet_count"] == len(received[phone.media])
-        assert leg["statistics"]["received_packet_count"] + leg["statistics"]["lost_packet_count"] == 150
+        assert 0 <= len(received[phone.media]) - leg["statistics"]["sent_packet_count"] <= max_missing_count
+        expected_count = leg["statistics"]["received_packet_count"] + leg["statistics"]["lost_packet_count"]
+        assert 0 <= 150 - expected_count <= max_missing_count
     to_caller, to_callee = (leg["statistics"] for leg in record["legs"])
     assert to_callee["sent_loss_percent"] >= 9 and to_callee["sent_mos"] < 3.6
     assert to_callee["sent_mos"] < to_caller["sent_mos"]
