@@ -1,6 +1,8 @@
 #include "records/record_files.hpp"
 
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/resource.h>
 
 #include <boost/json.hpp>
@@ -108,6 +110,28 @@ TEST_F(RecordFiles, FailedWriteLeavesWholeLines) {
   setrlimit(RLIMIT_FSIZE, &limit);
   EXPECT_TRUE(has_failed);
   EXPECT_EQ(count_lines(), 1U);
+}
+
+TEST_F(RecordFiles, LeavesATenthOfASmallFileSystemFree) {
+  if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "needs permission to create a mount namespace";
+  ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+  ASSERT_EQ(mount("tmpfs", directory.get_path().c_str(), "tmpfs", 0, "size=600k"), 0);
+  constexpr std::uintmax_t kPageSize = 4096;
+  const auto get_free_size = [&] { return fs::space(directory.get_path()).available; };
+  for (int number = 0; number < 1000; ++number) append_all({make_record(std::to_string(number))});
+  EXPECT_GE(get_free_size() + 2 * kPageSize, 60U << 10);
+  EXPECT_THAT(find_numbers("700"), ElementsAre(0));
+
+  // Removing the other segments would not make room, so they stay.
+  fs::remove_all(config.directory);
+  append_all(std::vector(40, make_record("a")));
+  const fs::path filler_path = directory.write_file("filler", std::string(get_free_size(), 'x'));
+  EXPECT_THROW(append_all({make_record("b")}), std::runtime_error);
+  EXPECT_TRUE(fs::exists(first_path));
+  fs::remove(filler_path);
+  append_all({make_record("b")});
+  EXPECT_THAT(find_numbers("b"), ElementsAre(0));
+  umount2(directory.get_path().c_str(), MNT_DETACH);
 }
 
 TEST_F(RecordFiles, ContinuesAfterAnOperatorHasRemovedFiles) {
