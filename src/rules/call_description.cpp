@@ -4,6 +4,7 @@
 #include "common/media_controls.hpp"
 #include "common/payload_formats.hpp"
 #include "common/stack_message.hpp"
+#include "rules/direct_route.hpp"
 
 namespace pomona::rules {
 namespace {
@@ -34,8 +35,8 @@ LegDescription decode_leg(const proto::Leg& leg) {
           .remote_rtcp = decode_rtcp_endpoint(leg),
           .payload_types = decode_payload_types(leg, LegDirection::to_sbc),
           .remote_payload_types = decode_payload_types(leg, LegDirection::from_sbc),
-          .direction = leg.direction(),
           .ptime_ms = static_cast<std::uint16_t>(leg.ptime_ms()),
+          .direction = static_cast<std::uint8_t>(leg.direction()),
           .shares_endpoint = leg.shares_endpoint(),
           .rtcp_mux = leg.rtcp_mux()};
 }
@@ -65,6 +66,11 @@ CallDescription::CallDescription(const proto::Call& call, SerializedCall seriali
       serialized(std::move(serialized_call)) {
   if (call.has_request_order()) request_order = call.request_order();
   for (const proto::Leg& leg : call.legs()) legs.push_back(decode_leg(leg));
+  needs_engine = rules::needs_engine(call);
+  if (call.service().type() == proto::Service::TYPE_BRIDGE && call.legs_size() == 2) {
+    for (const int index : {0, 1})
+      maps_payload_types |= !map_payload_types(call, index).value_or(PayloadTypeMap{}).is_empty();
+  }
   for (int index = 0; has_controls && index < call.legs_size(); ++index) {
     legs[index].has_blocks = blocks_packets(get_effective_blocks(call, index));
   }

@@ -98,6 +98,11 @@ TEST_F(RelayConfigTest, WorkerCountFollowsTheCoresOrTheirList) {
   EXPECT_EQ(worker_count > 1, count_cores() >= 8);
 }
 
+TEST_F(RelayConfigTest, DirectCallsAreOnUnlessTurnedOff) {
+  EXPECT_TRUE(parse_example().value().control.allows_direct_calls);
+  EXPECT_FALSE(parse_example("[port]", "[calls]\ndirect = false\n[port]").value().control.allows_direct_calls);
+}
+
 TEST_F(RelayConfigTest, NamesKeyAndValueOfInconsistency) {
   const std::vector<std::array<std::string, 3>> cases{
       {"id = 2", "id = 0", "peers[1].id: 0 is the id of this relay or of another peer"},
