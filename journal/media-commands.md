@@ -38,3 +38,8 @@ All but the last were found while designing, not by a test.
 
 - A tone is lost if it is due to start while its engine is down. To play it, the next engine would have to know when the previous one was last heard.
 - Detecting and masking tones in the audio, which needs a decoder and a delay on every blocked call.
+
+## Direct calls
+
+`rules::needs_engine` is true while a call has a playback, a digit or a paused recording, so playing moves a direct call to an engine. The entry that removes the last finished
+item also makes the call direct again. That waits while the move is tentative, because only an engine can decide it. Blocks need no engine.

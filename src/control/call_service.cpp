@@ -350,16 +350,22 @@ PendingResponse CallService::execute(const DeclareGroupGone& request) {
   return {.response = claims_.declare_group_gone(request.group)};
 }
 
-void CallService::store_playback_report(const proto::PlaybackReport& report) {
+void CallService::store_playback_report(proto::PlaybackReport report) {
   if (report.first_leg_slot() >= config_.virtual_endpoints.get_slot_count()) return;
   const rules::Rule* rule = table_.find_rule(LegSlot{report.first_leg_slot()});
   if (rule == nullptr || !rule->pin.is_set() || rule->pin.token != PinToken{report.pin_token()}) return;
+  // A tentative change needs its engine's verdict, so the call must not become direct yet. The engine repeats its
+  // report.
+  if (table_.find_undo_record(rule->get_first_slot()) != nullptr) report.clear_finished_ids();
   proto::Call call = parse_call(rule->call);
   if (!apply_playback_report(report, state_.get_time() - rule->creation_time, call)) return;
   proto::PutRule state;
   rules::encode_rule(*rule, state);
   state.set_version(rule->version + kRollbackVersionStep);
-  state_.put_rule(state, call);
+  const rules::CallDescription description = call;
+  const Route route =
+      can_be_direct(description, rule) ? *select_route(description, rule) : Route{rule->pin, rule->direct_token};
+  put_rule(std::move(state), description, route, Fingerprint::none);
 }
 
 void CallService::confirm_leg(const dataplane::SourceConfirmed& report) {

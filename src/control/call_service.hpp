@@ -26,7 +26,7 @@ class CallService {
   void revert_change(const rules::Rule& rule, const proto::UndoRecord& undo);
 
   // Ignores the report of an earlier pin. The change keeps the version that clients see.
-  void store_playback_report(const proto::PlaybackReport& report);
+  void store_playback_report(proto::PlaybackReport report);
   void confirm_leg(const dataplane::SourceConfirmed& report);
   // Makes the legs of unprotected addresses wait for their SBC's next packet, because their teardown may have gone to
   // the other group. Checks a limited number of slots from `first_slot`, and returns the next one, if any.

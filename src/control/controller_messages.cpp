@@ -34,7 +34,10 @@ Result<> Controller::dispatch_engine_message(ConnectionId connection, proto::Eng
   if (Epoch{message.epoch()} > assignment_.epoch) effects_.report_higher_epoch(Epoch{message.epoch()});
   const std::optional<std::uint64_t> sender = engine_links_.find_sender(connection, message);
   if (!sender) return {};
-  if (message.has_playback_report()) executor_->calls.store_playback_report(message.playback_report());
+  if (message.has_playback_report()) {
+    executor_->calls.set_feature_level(assignment_.feature_level);
+    executor_->calls.store_playback_report(message.playback_report());
+  }
   if (message.has_receipt()) active_->sessions.handle_receipt(*sender, message.receipt());
   return message.has_inventory() ? active_->sessions.reconcile_engine(*sender, message.inventory()) : Result<>{};
 }

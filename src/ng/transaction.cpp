@@ -209,8 +209,9 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   if (!call) return refuse_description(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
   if (record == nullptr) {
-    return control::CreateCall{*call, fingerprint_, get_dialog_key(), get_early_dialog_key(),
-                               compute_call_key(command_.call_id)};
+    // The group remembers the fingerprint of a refused setup, and would repeat that refusal without a new decision.
+    return control::CreateCall{*call, is_group_full_ ? control::Fingerprint::none : fingerprint_, get_dialog_key(),
+                               get_early_dialog_key(), compute_call_key(command_.call_id)};
   }
   return control::UpdateCall{*call,          record->version,         claims,     write_fingerprint_,
                              kWaitsForDrain, std::move(offered_call), dialog_keys};

@@ -47,6 +47,7 @@ class TableBackend : public api::Backend, private control::Effects {
     std::unique_lock lock(mutex_);
     if (refused_creation_count > 0 && std::holds_alternative<control::CreateCall>(request)) {
       --refused_creation_count;
+      calls_.record_refusal(request);
       lock.unlock();
       return handler({control::Outcome::no_capacity, "the engines have no free capacity"});
     }
@@ -218,6 +219,11 @@ class TableBackend : public api::Backend, private control::Effects {
     const std::lock_guard lock(mutex_);
     const auto& legs = state_.get_table().find_rule(id)->legs;
     return {legs.begin(), legs.end()};
+  }
+
+  bool is_pinned(const std::string& id) {
+    const std::lock_guard lock(mutex_);
+    return state_.get_table().find_rule(id)->pin.is_set();
   }
 
   bool is_leg_unconfirmed(const std::string& id, int leg_index) { return get_rule_legs(id)[leg_index].is_unconfirmed; }

@@ -41,6 +41,25 @@ TEST_F(Route, OfferThatPermitsAConversionHoldsAnEngineUntilTheAnswer) {
   }
 }
 
+TEST_F(Route, PlaybackHoldsAnEngineUntilItIsStoppedOrFinishedAndABlockNeedsNone) {
+  const auto start_playback = [&] {
+    send_command("play media", {"a"}, "", {{"file", "a.wav"}});
+    EXPECT_TRUE(backend.is_pinned(call_id));
+  };
+  establish_call();
+  EXPECT_EQ(send_command("block DTMF", {"a"}).at("result"), "ok");
+  EXPECT_FALSE(backend.is_pinned(call_id));
+  start_playback();
+  send_command("stop media", {"a"});
+  EXPECT_FALSE(backend.is_pinned(call_id));
+
+  start_playback();
+  proto::PlaybackReport report;
+  report.add_finished_ids(backend.get_call(call_id).controls().legs(0).playback().id());
+  backend.report_playback(call_id, report);
+  EXPECT_FALSE(backend.is_pinned(call_id));
+}
+
 TEST_F(Route, OfferThatPermitsAConversionIsRefusedWithoutAnEngine) {
   backend.mark_engine_down();
   EXPECT_THAT(send_offer({"a"}, make_sdp(4000), {"transcode-PCMA"}), HasSubstr("limit"));

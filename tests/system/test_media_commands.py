@@ -48,8 +48,10 @@ def connect_call(cluster: Cluster, flags: str = "") -> NgCall:
     return call
 
 
-def list_crashes(cluster: Cluster, call_id: str, relay_time_s: float, engine_time_s: float) -> Actions:
-    engine = get_call(cluster, call_id)["engine"].replace("-", ":")
+def list_crashes(cluster: Cluster, call_id: str, relay_time_s: float, engine_time_s: float,
+                 default_engine: str = "") -> Actions:
+    engine = (get_call(cluster, call_id)["engine"] or default_engine).replace("-", ":")
+    assert engine, "the call has no engine"
     return [(relay_time_s, lambda: cluster.apply_fault("kill", "active")),
             (engine_time_s, lambda: cluster.apply_fault("kill", engine))]
 
@@ -88,6 +90,7 @@ def test_playback_goes_on_through_a_reinvite_and_two_crashes(cluster: Cluster, t
                     tmp_path / "pcm"], input=b"".join(packet.payload for packet in packets), check=True)
     check_sweep(tmp_path / "pcm", min_duration_s=3)
     assert call.send_command("stop media", {"from-tag": "b"})["last-frame-pos"] > 3.9 * SAMPLE_RATE
+    assert get_call(cluster, call.call_id)["engine"] is None
     assert holder.is_heard_by(listener)
 
 
@@ -128,6 +131,7 @@ def test_each_played_digit_is_heard_once_through_two_crashes(cluster: Cluster) -
     assert decode_digits(packets, EVENTS.payload_type) == "11#55"
     check_stream(packets)
     assert packets[-1].payload_type == PCMU.payload_type
+    assert get_call(cluster, call.call_id)["engine"] is None
 
 
 def read_recorded_packets(call: Any) -> list[bytes]:
@@ -151,9 +155,9 @@ def test_no_blocked_digit_passes_through_two_crashes(cluster: Cluster, flags: st
 
     assert decode_digits(send_digits("*", []), EVENTS.payload_type) == "*"
     call.send_command("block DTMF", {"from-tag": "a"})
-    engine = (get_call(cluster, call.call_id)["engine"] or "engine-0").replace("-", ":")
-    packets = send_digits(DIGITS[:10] * 2, [(0.4, lambda: cluster.apply_fault("kill", "active")),
-                                            (1.2, lambda: cluster.apply_fault("kill", engine))])
+    engine = get_call(cluster, call.call_id)["engine"]
+    assert bool(engine) == bool(flags)
+    packets = send_digits(DIGITS[:10] * 2, list_crashes(cluster, call.call_id, 0.4, 1.2, "engine-0"))
     assert {packet.payload_type for packet in packets} == {PCMU.payload_type}
     assert packets[-1].payload == source.packets[-1].payload
     call.send_command("block media", {})
@@ -161,7 +165,7 @@ def test_no_blocked_digit_passes_through_two_crashes(cluster: Cluster, flags: st
     packets = send_digits("#", [])
     assert {packet.payload_type for packet in packets} == {EVENTS.payload_type}
     if flags:
-        cluster.apply_fault("restart", engine)
+        cluster.apply_fault("restart", engine.replace("-", ":"))
 
         def list_recorded_keys() -> set[str]:
             return {DIGITS[packet[12]] for packet in read_recorded_packets(get_call(cluster, call.call_id))
