@@ -43,8 +43,8 @@ the old sum for a session that an old active gave it, and the sum of two revisio
 for delivered. The inventory now compares the call's version, by which the engine already skips a repeated session. No sum equals a version, so the first new
 active sends each old session once more, and the engine ignores it.
 
-One case remains. After a start from disk, a call can get a version that a lost update already had. If that happens before its engine has been reconciled,
-the engine keeps the lost description until the next update.
+Versions are unique only within one history. After a start from disk, an update can get the version of a lost one, which the engine still runs and takes for the same.
+An engine that has had no batch of the epoch cannot have a version that the epoch has made, so the first reconciliation ends such a session and starts it again.
 
 ## Sequence numbers that stepped back after an overload
 

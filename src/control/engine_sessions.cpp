@@ -116,11 +116,18 @@ Result<> EngineSessions::reconcile_engine(std::uint64_t incarnation, const proto
   Batch batch{.needs_receipt = true};
   // Indexed like the engine's CallSet.
   std::vector<bool> is_current(engine != nullptr ? engine->calls.rules.size() : 0);
+  // An engine that has had no batch of this epoch can have a version of this epoch only from a change that was lost
+  // in a start from disk. It would ignore the session with that version, so the old one has to end first.
+  const bool has_had_batch = receipts_[incarnation].revision != 0;
+  const rules::Revision first_revision = rules::get_first_revision(rules::get_epoch(table_.get_revision()));
+  const auto is_lost_version = [&](const rules::Rule& rule, std::uint64_t version) {
+    return !has_had_batch && rule.revision >= first_revision && rule.version == version;
+  };
   for (int index = 0; index < inventory.pin_tokens_size(); ++index) {
     const rules::Rule* rule = find_listed_rule(table_, inventory, index);
     const PinToken token{inventory.pin_tokens(index)};
     if (engine != nullptr && rule != nullptr && rule->pin.is_set() &&
-        rule->pin == rules::Pin{engine->get_index(), token}) {
+        rule->pin == rules::Pin{engine->get_index(), token} && !is_lost_version(*rule, inventory.versions(index))) {
       is_current[rule->call_set_index] = rule->version == inventory.versions(index);
     } else {
       batch.ended_pin_tokens.push_back(token);
@@ -141,8 +148,9 @@ Result<> EngineSessions::reconcile_engine(std::uint64_t incarnation, const proto
 void EngineSessions::handle_receipt(std::uint64_t incarnation, const proto::Receipt& receipt) {
   Receipts& receipts = receipts_[incarnation];
   receipts.revision = std::max<rules::Revision>(receipts.revision, receipt.revision());
-  for (const std::uint64_t token : receipt.pending_pin_tokens()) receipts.pending_pin_tokens.insert(PinToken{token});
   for (const std::uint64_t token : receipt.accepted_pin_tokens()) receipts.pending_pin_tokens.erase(PinToken{token});
+  // A batch can end a session and start it again.
+  for (const std::uint64_t token : receipt.pending_pin_tokens()) receipts.pending_pin_tokens.insert(PinToken{token});
 }
 
 bool EngineSessions::awaits_receipt(rules::Pin pin, rules::Revision revision) const {

@@ -440,6 +440,16 @@ TEST_F(RecoveryTest, EveryLegWaitsForItsSourceAfterAStartFromDisk) {
   expect_reconciled_engines();
 }
 
+TEST_F(RecoveryTest, UpdateWithTheVersionOfALostOneReachesItsEngine) {
+  sync_disk_copies();
+  for (replication::MemoryJournalStorage& journal : journals) journal.syncs_on_request = false;
+  update_call("b", 3000);
+  lose_power();
+  ASSERT_EQ(get_rule("b").version, 1U);
+  update_call("b", 4000);
+  expect_reconciled_engines();
+}
+
 TEST_F(RecoveryTest, GroupTimeDoesNotStepBackWithTheWallClock) {
   advance_time(10s);
   sync_disk_copies();

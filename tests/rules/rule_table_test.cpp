@@ -1,5 +1,6 @@
 #include "rules/rule_table.hpp"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -108,6 +109,26 @@ TEST(RuleTableDeathTest, UnknownCommandIsFatal) {
   // Field 1000, with the value 1.
   ASSERT_TRUE(command.ParseFromString("\xc0\x3e\x01"));
   EXPECT_DEATH(table.apply_command(command, 0s, observer), "only commands that this release knows");
+}
+
+TEST(RuleTable, AppliesTheMergeCommandsOfRelease02) {
+  RuleTable table({.slot_count = 2});
+  ReleaseRecorder observer;
+  table.apply_command(make_put_rule("a", {LegSlot{0}}, 10), 0s, observer);
+  table.apply_command(make_put_rule("b", {LegSlot{1}}, 20), 0s, observer);
+  // put_engine and set_merge_state with the merge's fields, mark_unconfirmed and schedule_confirmation of slot 0,
+  // withdraw_rule of slot 1, and rebuild_free_slots.
+  proto::CommandBatch batch;
+  ASSERT_TRUE(batch.ParseFromString(absl::HexStringToBytes(
+      "0809121f3a1d1905000000000000003803400160016907000000000000007001a0010112227a20090400000000"
+      "0000002086feffffffffffffff01280152050d030000006a01011203900100120398010012038801011203800101")));
+  table.apply_batch(batch, observer);
+  EXPECT_EQ(table.get_engine(EngineIndex{0}).record.quota(), 3U);
+  EXPECT_EQ(table.get_clock_offset(), -250us);
+  EXPECT_TRUE(table.find_rule("a")->legs[0].is_unconfirmed);
+  EXPECT_EQ(table.find_rule("b"), nullptr);
+  EXPECT_EQ(table.get_slots().find_free_slot(0, 1s), LegSlot{1});
+  EXPECT_EQ(table.get_revision(), 8U);
 }
 
 TEST(RuleTable, TombstoneLastsForItsLifetime) {
