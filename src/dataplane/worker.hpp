@@ -41,6 +41,7 @@ class Worker {
   void apply_command(const ExpectRepin& command);
   void apply_command(const SetGroupClock& command) { context_.group_clock = command.clock; }
   void apply_command(const SendProbes& /*command*/) { engines_.send_probes(); }
+  void apply_command(const CheckFence& /*command*/) { arp_handler_.check_fence(); }
   void apply_command(ControlDatagram& command) {
     if (command.local.address == context_.config.media_address) return link_socket_.send_datagram(command);
     control_socket_.queue_datagram(std::move(command));
@@ -64,6 +65,8 @@ class Worker {
   std::size_t get_frames_per_poll() const;
   void receive_frames(Disposition disposition);
   void receive_reassembled_frames(Disposition disposition);
+  // Returns false if no frame has passed through the DirectQueue, and none waits there.
+  bool exchange_direct_frames(Disposition disposition);
   void select_disposition(Disposition disposition, Duration frame_age);
   void replay_backlog(Disposition disposition);
   void handle_frames(std::span<const MutableBytes> frames);
@@ -110,8 +113,9 @@ class Worker {
   std::optional<KernelFlows> kernel_flows_;
   PositionExchange positions_{context_, table_, neighbors_, transmitter_};
   RepinHold repin_hold_{context_, table_, pool_, backlog_};
-  MediaForwarder forwarder_{context_,   table_,        legs_, repin_hold_, engines_,
-                            neighbors_, link_monitor_, pool_, transmitter_};
+  DirectQueue direct_queue_{context_, table_};
+  MediaForwarder forwarder_{context_,   table_,        legs_, repin_hold_,  engines_,
+                            neighbors_, link_monitor_, pool_, transmitter_, direct_queue_};
 
   // The latest epoch in which this relay was active.
   Epoch active_epoch_{};
@@ -122,6 +126,7 @@ class Worker {
   // The port's latest batch, until it is handled.
   std::span<const MutableBytes> unhandled_frames_;
   std::size_t last_batch_size_ = 0;
+  std::vector<MutableBytes> direct_frames_;
   // For the frames of the current handle_frames() call.
   Disposition disposition_ = Disposition::hold;
   std::array<MediaFrame, kMaxGroupSize> media_frames_;

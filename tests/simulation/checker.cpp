@@ -56,7 +56,7 @@ void Checker::record_call_end(CallNumber call) { live_calls_.erase(call); }
 
 void Checker::record_deletion(CallNumber call, bool is_drained) {
   calls_[call].drain_deadline = scheduler_.get_time() + (is_drained ? 0s : control::Config{}.drain_interval);
-  calls_[call].deletion_time = scheduler_.get_time();
+  if (!calls_[call].has_overdue_setup) calls_[call].deletion_time = scheduler_.get_time();
 }
 
 void Checker::record_mapping_loss(CallNumber call, TimePoint durable_time) {
@@ -125,6 +125,8 @@ void Checker::check_continuity(std::size_t group, Bytes packet, std::uint16_t ep
   }
   leg.early_ssrc = call.leg_count == 0 ? std::optional(ssrc) : std::nullopt;
   const auto get_uncommitted_duration = [&](std::uint16_t previous_epoch, TimePoint previous_time) {
+    // The sender of a bridged call goes on during an outage, with up to two packets per ptime, and no node sees them.
+    if (call.is_bridged) return 2 * (send_time - previous_time);
     const EpochTimes& times = epoch_times_[{group, previous_epoch}];
     return times.last_frame_time - std::min(times.last_frame_time, std::max(times.replacement_time, previous_time));
   };
@@ -163,10 +165,11 @@ void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes p
 
 void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet) {
   const Tag tag = get_tag(packet);
+  const bool is_bridged = calls_[tag.call].is_bridged;
   // A re-INVITE of the callee creates a lost call again with its legs swapped.
-  check_promise(tag.call == session_call && (tag.leg == leg || calls_[tag.call].is_lost),
+  check_promise(tag.call == session_call && (tag.leg == (is_bridged ? leg ^ 1 : leg) || calls_[tag.call].is_lost),
                 "P2: a packet of call {} leg {} reached session {} leg {}", tag.call, tag.leg, session_call, leg);
-  if (!packet::is_rtcp(packet)) record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
+  if (!packet::is_rtcp(packet) && !is_bridged) record_arrival(tag, calls_[tag.call].legs.at(leg).to_engine, "engine");
 }
 
 std::optional<Outage> find_outage(std::string_view message) {
@@ -185,7 +188,7 @@ void Checker::check_running_gaps() const {
     const Call& call = calls_.at(number);
     for (const Leg& leg : std::span(call.legs).first(call.leg_count)) {
       check_gap(number, leg.to_border, "border");
-      check_gap(number, leg.to_engine, "engine");
+      if (!call.is_bridged) check_gap(number, leg.to_engine, "engine");
     }
   }
 }
@@ -195,7 +198,8 @@ Duration Checker::get_longest_silence() const {
   for (const CallNumber number : live_calls_) {
     const Call& call = calls_.at(number);
     for (const Leg& leg : std::span(call.legs).first(call.leg_count)) {
-      oldest = std::min({oldest, leg.to_border.get_silence_start(), leg.to_engine.last_arrival});
+      oldest = std::min(oldest, leg.to_border.get_silence_start() + get_move_allowance(number, leg.to_border));
+      if (!call.is_bridged) oldest = std::min(oldest, leg.to_engine.last_arrival);
     }
   }
   return scheduler_.get_time() - oldest;
@@ -204,8 +208,13 @@ Duration Checker::get_longest_silence() const {
 void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view receiver) {
   ++packet_count_;
   if (!live_calls_.contains(tag.call)) return;
+  // The first audio after a digit is the first that the new source orders.
+  if (TimePoint& end_time = calls_[tag.call].move_end_time; tag.digit_number != 0 && scheduler_.get_time() < end_time) {
+    end_time = std::max(end_time, scheduler_.get_time() + 3 * kPtime);
+  }
   check_gap(tag.call, stream, receiver);
-  if (expectations_.forbids_loss && stream.last_arrival > expectations_time_ && tag.sender == stream.last_tag.sender &&
+  if (expectations_.forbids_loss && get_move_allowance(tag.call, stream) == 0ms &&
+      stream.last_arrival > expectations_time_ && tag.sender == stream.last_tag.sender &&
       tag.packet_number != stream.last_tag.packet_number + 1) {
     throw Violation(
         fmt::format("P3: call {} lost a packet toward the {}{}", tag.call, receiver, format_history(tag.call, stream)));
@@ -215,9 +224,19 @@ void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view re
   if (stream.last_arrival >= stream.sender_delay_end) stream.sender_delay = {};
 }
 
+Duration Checker::get_move_allowance(CallNumber call, const Stream& stream) const {
+  const TimePoint now = scheduler_.get_time();
+  const TimePoint end_time = calls_.at(call).move_end_time;
+  if (expectations_.has_switchover && stream.last_tag.digit_number != 0 && stream.last_arrival < end_time) {
+    return now - stream.last_arrival;
+  }
+  // The rest of a digit also waits for the packet that the move has lost.
+  return now < end_time ? 2 * kPtime : 0ms;
+}
+
 void Checker::check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const {
   const Duration gap = scheduler_.get_time() - std::max(stream.get_silence_start() + kPtime, expectations_time_);
-  if (gap <= expectations_.max_gap) return;
+  if (gap - get_move_allowance(call, stream) <= expectations_.max_gap) return;
   throw Violation(fmt::format("P3: call {} has a gap of {} ms at the {}{}", call, to_milliseconds(gap), receiver,
                               format_history(call, stream)));
 }

@@ -204,6 +204,7 @@ void RelayProcess::send_renewal_datagram(const failover::Datagram& datagram) {
 void RelayProcess::post_assignment(failover::Assignment assignment) {
   const failover::Assignment previous = std::exchange(assignment_, assignment);
   const bool was_active = previous.role == failover::Role::active && previous.epoch == assignment.epoch;
+  if (assignment.role == failover::Role::active) environment_.record_active(group_, assignment.epoch, member_);
   if (assignment.role == failover::Role::active && !was_active && assignment.may_lack_changes) {
     environment_.record_chosen_view(group_, coordinator_.get_view().value());
     environment_.handle_incomplete_start(group_, assignment.epoch);
@@ -218,6 +219,9 @@ void RelayProcess::report_invalid_datagram(Endpoint /*source*/, const std::strin
 Duration RelayProcess::poll_worker(std::size_t worker_index) {
   is_starting_poll_ = true;
   const Duration sleep_duration = dataplane_.poll_worker(worker_index);
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    if (port_.take_wake_request(index)) workers_[index].wake_thread();
+  }
   send_transmitted_frames();
   return sleep_duration;
 }
