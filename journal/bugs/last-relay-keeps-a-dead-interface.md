@@ -17,7 +17,7 @@ a restarting peer to take over instead.
 **A shorter gap.** The relay also waited 10 s for peers that had been down for hours. The wait now ends 10 s after the last contact with a
 peer at the latest. With a standby that had been dead for 11 s, the gap fell from 12.6 s to 1.6 s.
 
-**Still open.** A peer that died less than 10 s earlier may be restarting, and its table is safer than a merge, so the rest of that wait
-stays: `KnownIssueLastRelayWaitsForAPeerThatHasJustDied`.
+**With journals.** A peer that had died less than 10 s earlier was still waited for, because its table was safer than a merge. Since
+[the merge's removal](../merge-removal.md) a restart loses nothing, so the relay waits only while a peer answers, and needs no engine.
 
-**Tests.** `LastRelayRestartsAtOnceIfItsPeersHaveBeenDownForTheTimeout`, `test_last_relay_restarts_and_recovers_its_calls`, `InterfaceMonitorTest.OutageTimesOutOnlyWithAChangedInterfaceAndAConnectedEngine`.
+**Tests.** `LastRelayRestartsAtOnceIfItsPeersHaveBeenDownForTheTimeout`, `test_last_relay_restarts_and_recovers_its_calls`, `InterfaceMonitorTest.OutageTimesOutOnlyWithAChangedInterfaceAndNoMediaLink`, `LastRelayWaitsForNoPeerThatHasJustDied`.

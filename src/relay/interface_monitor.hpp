@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
 #include "dataplane/config.hpp"
@@ -30,16 +29,15 @@ class InterfaceMonitor {
     return is_restart_due_;
   }
 
-  // Returns whether an active with a changed interface and no media link must restart without a successor, and recover
-  // its calls from the engines. It waits for one until kRejoinTimeout after the start of the outage or after the last
-  // contact with a peer, whichever is earlier. Call it after each check_restart_due.
-  bool check_outage_timeout(const failover::Status& status, bool has_connected_engine, TimePoint now) {
-    if (!peer_contact_time_ || std::ranges::any_of(status.peers, &failover::PeerStatus::is_reachable)) {
-      peer_contact_time_ = now;
-    }
-    const bool has_outage = has_changed_ && has_connected_engine && status.role == failover::Role::active &&
-                            status.health == failover::Health::no_media;
-    outage_deadline_ = has_outage ? std::min(outage_deadline_, *peer_contact_time_ + kRejoinTimeout) : TimePoint::max();
+  // Returns whether an active with a changed interface and no media link must restart without a successor, and load its
+  // calls from the journal. It waits for one for up to kRejoinTimeout, and only while a peer answers. Call it after
+  // each check_restart_due.
+  bool check_outage_timeout(const failover::Status& status, TimePoint now) {
+    const bool has_outage =
+        has_changed_ && status.role == failover::Role::active && status.health == failover::Health::no_media;
+    const bool has_peer = std::ranges::any_of(status.peers, &failover::PeerStatus::is_reachable);
+    outage_deadline_ =
+        has_outage ? std::min(outage_deadline_, has_peer ? now + kRejoinTimeout : now) : TimePoint::max();
     return now >= outage_deadline_;
   }
 
@@ -72,8 +70,6 @@ class InterfaceMonitor {
 
   TimePoint rejoin_deadline_ = TimePoint::min();
   TimePoint outage_deadline_ = TimePoint::max();
-  // The first call of check_outage_timeout counts as a contact, because the peers may be starting too.
-  std::optional<TimePoint> peer_contact_time_;
   dataplane::SecondMacState second_mac_state_ = dataplane::SecondMacState::untested;
   std::string error_;
   bool announces_own_mac_ = false;

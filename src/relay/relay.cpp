@@ -113,9 +113,7 @@ bool Relay::check_restart_due() {
 }
 
 bool Relay::check_outage_timeout() {
-  const bool has_connected_engine =
-      std::ranges::any_of(control_.get_status().controller.engines, &control::EngineStatus::is_connected);
-  return interface_monitor_.check_outage_timeout(heartbeat_.get_status(), has_connected_engine, Clock::now());
+  return interface_monitor_.check_outage_timeout(heartbeat_.get_status(), Clock::now());
 }
 
 TimePoint Relay::get_progress_time() const {

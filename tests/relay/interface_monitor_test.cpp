@@ -1,7 +1,6 @@
 #include "relay/interface_monitor.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace pomona::relay {
 namespace {
@@ -31,7 +30,7 @@ class InterfaceMonitorTest : public testing::Test {
         .role = failover::Role::active, .view = failover::View{}, .peers = {{.is_reachable = is_peer_reachable}}};
     status.health = *port.has_changed ? failover::Health::no_media : failover::Health::healthy;
     EXPECT_FALSE(monitor.check_restart_due(port, status, TimePoint(time)));
-    return monitor.check_outage_timeout(status, /*has_connected_engine=*/true, TimePoint(time));
+    return monitor.check_outage_timeout(status, TimePoint(time));
   }
 
   MockPort port;
@@ -69,18 +68,17 @@ TEST_F(InterfaceMonitorTest, RestartStaysDueAfterTheChangeIsReverted) {
   EXPECT_TRUE(check_restart_due(1, 1s));
 }
 
-TEST_F(InterfaceMonitorTest, OutageTimesOutOnlyWithAChangedInterfaceAndAConnectedEngine) {
+TEST_F(InterfaceMonitorTest, OutageTimesOutOnlyWithAChangedInterfaceAndNoMediaLink) {
   failover::Status status{.role = failover::Role::active, .view = failover::View{}, .peers = {{.is_reachable = true}}};
   status.health = failover::Health::no_media;
-  const auto check_outage_timeout = [&](Duration time, bool has_connected_engine = true) {
+  const auto check_outage_timeout = [&](Duration time) {
     EXPECT_FALSE(monitor.check_restart_due(port, status, TimePoint(time)));
-    return monitor.check_outage_timeout(status, has_connected_engine, TimePoint(time));
+    return monitor.check_outage_timeout(status, TimePoint(time));
   };
   for (const Duration time : {0s, 20s}) EXPECT_FALSE(check_outage_timeout(time));
   port.has_changed = make_error("No such device");
   for (const Duration time : {21s, 40s}) EXPECT_FALSE(check_outage_timeout(time));
   port.has_changed = true;
-  for (const Duration time : {41s, 60s}) EXPECT_FALSE(check_outage_timeout(time, /*has_connected_engine=*/false));
   EXPECT_FALSE(check_outage_timeout(61s));
   status.health = failover::Health::healthy;
   EXPECT_FALSE(check_outage_timeout(80s));
@@ -96,12 +94,11 @@ TEST_F(InterfaceMonitorTest, LastRelayRestartsAtOnceIfItsPeersHaveBeenDownForThe
   EXPECT_TRUE(check_last_relay(21s, /*is_peer_reachable=*/false));
 }
 
-TEST_F(InterfaceMonitorTest, KnownIssueLastRelayWaitsForAPeerThatHasJustDied) {
+TEST_F(InterfaceMonitorTest, LastRelayWaitsForNoPeerThatHasJustDied) {
   EXPECT_FALSE(check_last_relay(0s, /*is_peer_reachable=*/false));
   EXPECT_FALSE(check_last_relay(20s, /*is_peer_reachable=*/true));
   port.has_changed = true;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_last_relay(23s, /*is_peer_reachable=*/false)), "check_last_relay");
-  EXPECT_TRUE(check_last_relay(30s, /*is_peer_reachable=*/false));
+  EXPECT_TRUE(check_last_relay(23s, /*is_peer_reachable=*/false));
 }
 
 }  // namespace
