@@ -5,7 +5,7 @@
 At be5dbd4 a relay that won an epoch without having been a standby rebuilt the table from what the engines and the other relays held
 ([recovery.md](recovery.md), [missing-copies.md](missing-copies.md)). It could not know whether those fragments were complete. Fifteen known issues
 followed from that, and each fix had added a marker, a timer or a refusal. The journals make completeness a recorded fact, so the control thread needs
-none of it. This entry is about what had to stay.
+none of it. `src/control` and `src/failover` fell from 13,053 lines at be5dbd4 to 10,235, with the configured voters and the journals. This entry is about what had to stay.
 
 ## What replaced each part
 
@@ -62,7 +62,7 @@ Each was run once.
 
 So a step back needs a stale relay, anchors that it has missed and that each began above a window of 512, and a silent engine that alone has those anchors.
 The overload supplied all three. It is the cause of [merge-resumes-from-an-older-anchor.md](bugs/merge-resumes-from-an-older-anchor.md). The last row is now
-`scenarios/faults/stale_relay_with_silent_engine.toml`. The stale pins of the second row are the likely cause of the packets at the wrong engine, but none of these runs
+`scenarios/faults/stale_relay_with_silent_engine.toml`, shortened to 6 s: be5dbd4 had 2 violations in its one run, and the journals none in 12. The stale pins of the second row are the likely cause of the packets at the wrong engine, but none of these runs
 produced that violation.
 
 ## Tests
@@ -84,6 +84,7 @@ Each known issue keeps its fault schedule, and asserts the promise.
 | `DeadEngineIsNotReportedAfterAMerge` | `EngineStatusTest.DeadEngineIsReportedAfterAllRelaysRestart` |
 | `DuplicateSetupIsAdmittedAfterAllNodesRestart` | `CandidateTest.DuplicateSetupIsRefusedAfterAllNodesRestart` |
 | `RecoveryWaitsForAnEngineThatHasDiedDuringItAndRestarted` | `ClusterTest.RecoveryWaitsForNoEngineThatHasDiedDuringItAndRestarted` |
+| `LastRelayWaitsForAPeerThatHasJustDied` | `InterfaceMonitorTest.LastRelayWaitsForNoPeerThatHasJustDied` |
 | `SetupIsNotUndoneAfterAllRelaysFail` | `RefusalTest.SetupIsUndoneAfterAllRelaysFail` |
 
 Tests of late reports, vacated engines and confirmations differed only in states that no longer exist, and were combined into the schedules of `recovery_test.cpp`.

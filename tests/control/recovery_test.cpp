@@ -434,8 +434,10 @@ TEST_F(RecoveryTest, EveryLegWaitsForItsSourceAfterAStartFromDisk) {
   update_call("b", 3000);
   create_call(describe_call("lost", 2000), 0);
   lose_power();
-  // The relay forwards from this instant on.
-  for (const std::string id : {"a", "b", "c", "held"}) EXPECT_TRUE(get_leg(id).awaits_source) << id;
+  for (const std::string id : {"a", "b", "c", "held"}) {
+    EXPECT_TRUE(get_active().legs_at_role_change.at(get_leg(id).slot).awaits_source) << id;
+    EXPECT_TRUE(get_leg(id).awaits_source) << id;
+  }
   EXPECT_THAT(list_calls(), ElementsAre("a", "b", "c", "held"));
   expect_reconciled_engines();
 }

@@ -15,7 +15,10 @@ void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
   if (const auto* body = std::get_if<dataplane::SetLeg>(&command)) legs[body->slot] = *body;
   if (const auto* body = std::get_if<dataplane::ClearLeg>(&command)) legs.erase(body->slot);
   if (const auto* body = std::get_if<dataplane::SetMapping>(&command)) mappings[body->slot] = body->mapping;
-  if (const auto* body = std::get_if<dataplane::SetRole>(&command)) role = *body;
+  if (const auto* body = std::get_if<dataplane::SetRole>(&command)) {
+    role = *body;
+    legs_at_role_change = legs;
+  }
   if (const auto* body = std::get_if<dataplane::SetGroupClock>(&command)) clock = body->clock;
   if (const auto* body = std::get_if<dataplane::SendProbes>(&command)) probe_number = body->sequence_number;
   if (const auto* body = std::get_if<dataplane::Barrier>(&command)) {

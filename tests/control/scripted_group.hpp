@@ -44,6 +44,8 @@ struct ScriptedRelay final : DiscardedEffects {
   dataplane::SetRole role;
   GroupClock clock;
   std::map<LegSlot, dataplane::SetLeg> legs;
+  // As of the last SetRole.
+  std::map<LegSlot, dataplane::SetLeg> legs_at_role_change;
   // The legs that receive from their endpoints.
   std::set<LegSlot> heard_slots;
   std::map<LegSlot, EncodedMapping> mappings;
