@@ -13,7 +13,11 @@ int main() {
   api::RelayStatus status = backend.get_status();
   status.standbys = {"relay-2"};
   status.joining = {"relay-1"};
-  status.control = {true, 120412, 0, 268804, 5588, {}, {1843211, 1722790, 0, 9, 31, 6021, 1, 2204190, 1}};
+  status.control = {.is_serving = true,
+                    .call_count = 120412,
+                    .free_slot_count = 268804,
+                    .admissible_cost = 5588,
+                    .counters = {1843211, 1722790, 0, 9, 31, 6021, 1, 2204190, 1}};
   for (std::uint32_t index = 0; index < 20; ++index) {
     const bool is_up = index != 3;
     const std::uint32_t load = is_up ? 5900 + index * 331 % 900 : 0;
