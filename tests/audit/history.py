@@ -43,6 +43,8 @@ class CallHistory:
     exchanges: list[Exchange] = field(default_factory=list)
     # The end of the last exchange, except for queries that did not find the call.
     last_use_time: float = 0
+    # The exchanges that were acknowledged just before a power loss.
+    unsynced_changes: list[Exchange] = field(default_factory=list)
 
     def get_source_leg(self, leg: Leg) -> Leg:
         """Returns the leg whose audio `leg` hears in an echo or a bridge."""
@@ -53,7 +55,7 @@ class CallHistory:
         for exchange in reversed(self.exchanges[:-1]):
             if exchange.operation == "reoffer":
                 return True
-            if exchange.operation == "update" and exchange.outcome == "ok":
+            if exchange.operation == "update" and exchange.outcome == "ok" and exchange not in self.unsynced_changes:
                 break
         return False
 
@@ -65,10 +67,14 @@ class CallHistory:
         engines = {report.engine for report in reports[first_index:]}
         return not (fault.engines and engines and engines.isdisjoint(fault.engines))
 
-    def list_unsynced_changes(self, faults: list[Fault]) -> list[Exchange]:
-        """Returns the acknowledged changes that a power loss may have undone."""
-        return [change for fault in faults if fault.is_power_loss for change in self.exchanges
-                if change.outcome == "ok" and abs(change.end_time - fault.start_time) <= MAX_LOST_DURATION_S]
+    def may_have_lost(self, operations: tuple[str, ...], time: float = math.inf) -> bool:
+        """Returns whether a power loss may have undone one of `operations` that was acknowledged before `time`.
+
+        "negotiation" stands for the answers and re-offers of an ng call.
+        """
+        if "negotiation" in operations and self.call.protocol == "ng":
+            operations += ("update", "reoffer")
+        return any(change.operation in operations and change.end_time <= time for change in self.unsynced_changes)
 
     def list_audio_intervals(self) -> list[tuple[float, float]]:
         changes = [exchange for exchange in self.exchanges if exchange.operation != "get"]
@@ -86,6 +92,7 @@ class History:
         self.record = record
         self.calls = {call.number: CallHistory(call, [Leg(0), Leg(1)] if call.service == "bridge" else [Leg(0)])
                       for call in record.list_events(Call)}
+        self._power_loss_times = [fault.start_time for fault in record.list_events(Fault) if fault.is_power_loss]
         # Received from an endpoint that no response has named.
         self.unattributed_datagrams: list[Datagram] = []
         # By port: those of acknowledged requests, and those of unanswered requests, which may have taken effect.
@@ -112,7 +119,9 @@ class History:
 
     def is_from_unnamed_leg(self, datagram: Datagram) -> bool:
         """Returns whether the port of `datagram` may get packets from a leg whose endpoint no response stated."""
-        return any(not self.calls[binding.call_number].legs[binding.leg_index].is_named
+        return any((not (call := self.calls[binding.call_number]).legs[binding.leg_index].is_named
+                    # A duplicate of a lost setup creates the call anew, with other endpoints.
+                    or call.may_have_lost(("create",), datagram.time))
                    and binding.is_rtcp == datagram.peer[1] % 2
                    and self.permits_packet(binding, datagram.port, datagram.time)
                    for binding in self.list_bindings(datagram.port))
@@ -120,6 +129,9 @@ class History:
     def _add_exchange(self, exchange: Exchange) -> None:
         call = self.calls[exchange.call_number]
         call.exchanges.append(exchange)
+        if exchange.outcome == "ok" and any(abs(exchange.end_time - time) <= MAX_LOST_DURATION_S
+                                            for time in self._power_loss_times):
+            call.unsynced_changes.append(exchange)
         if (exchange.operation, exchange.outcome) != ("get", "not_found"):
             call.last_use_time = exchange.end_time
         for leg, endpoint in zip(call.legs, exchange.local_endpoints):
