@@ -50,6 +50,7 @@ stores the offset from its host's clocks.
 | After a start from disk, the heartbeat thread listed the new journal before the control thread had logged that changes may be lost. A restart in between would have served the log as whole | The first power loss of a simulated group of one voter | `Progress::has_begun_epoch` (`loss_is_logged_before_listing`) |
 | An unlisted winner kept the dead active listed, and evicted it only after a further timeout: 68 ms without service, against a test's limit of 60 | An existing test | A voter that has been silent since before the epoch is evicted at once |
 | Voters that had lost their votes founded epoch 1 again while their journals were loading, so pin tokens and SSRCs repeated | The simulation | A journal with an entry of the winner's epoch ends that epoch before it serves. Waiting for the loads before the founding was rejected: a witness opens a journal only once a promise has bound it to the group |
+| Commits can now wait for as long as a needed voter has no link. After 79 s a refusal left whose tombstone had expired, and a retransmitted offer created the call after its deletion | The simulation | A response that has waited for half the tombstone lifetime leaves the outcome open |
 | A source that could not store the epoch ignored the fetch, also after its journal was repaired | A unit test | It holds the messages instead |
 | A listed follower that is receiving a snapshot has no table. The old rule, that its snapshot must first be committed, would deadlock the replacement of a dead voter | The design review | Its journal keeps the previous state, which it loads again if it wins or is asked for the log |
 

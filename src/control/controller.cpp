@@ -398,6 +398,7 @@ void Controller::append_transaction(TimePoint now) {
   entry_request_count_ = 0;
   commit_notice_time_ = now + kCommitNoticeDelay;
   transaction.revision = state_.get_table().get_revision();
+  transaction.append_time = now;
   transaction.log_index = replica_.append_entry(state_.take_entry(), now);
   if (is_large(transaction)) {
     send_peer_messages(now);
@@ -421,7 +422,12 @@ void Controller::release_transaction(Transaction& transaction, TimePoint now) {
   release_dataplane_commands(transaction);
   for (PendingEngineMessage& message : transaction.engine_messages)
     engine_outbox_.send_message(std::move(message), now);
-  for (PendingResponse& pending : transaction.responses) active_->acceptances.add_response(std::move(pending));
+  // A response is final only while its tombstones stop the copies of the request that are still on their way.
+  const bool is_outdated = now - transaction.append_time > Duration(config_.tombstone_lifetime) / 2;
+  for (PendingResponse& pending : transaction.responses) {
+    is_outdated ? effects_.send_response(pending.request, make_redirect())
+                : active_->acceptances.add_response(std::move(pending));
+  }
   if (!executor_) engine_outbox_.send_all_batches();
   if (transaction.repin_batch_size > 0) {
     repin_window_.record_commit(transaction.repin_batch_size, responses_.send_barrier(/*is_urgent=*/true));

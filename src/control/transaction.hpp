@@ -71,6 +71,7 @@ struct SessionChange {
 // The effects of one log entry, which are withheld until it is committed.
 struct Transaction {
   replication::LogIndex log_index = 0;
+  TimePoint append_time;
   // The table's revision after the entry.
   rules::Revision revision = 0;
   // A re-pin adds thousands, for which a vector would copy and fault in megabytes.

@@ -37,6 +37,17 @@ TEST_F(AcknowledgmentTest, SetupWaitsForEveryListedStandbyBeforeItReachesAnEngin
   EXPECT_EQ(wait_for_response(setup).calls.at(0).engine_name, "2");
 }
 
+TEST_F(AcknowledgmentTest, ResponseWhoseTombstonesMayHaveExpiredBeforeItsCommitLeavesTheOutcomeOpen) {
+  relays[2]->is_running = false;
+  const RequestId early_teardown = submit_request(DeleteCall{"a"});
+  advance_time(2s);
+  const RequestId late_teardown = submit_request(DeleteCall{"b"});
+  advance_time(Config{}.tombstone_lifetime / 2 - 1s);
+  relays[2]->is_running = true;
+  EXPECT_EQ(wait_for_response(early_teardown).outcome, Outcome::not_active);
+  EXPECT_EQ(wait_for_response(late_teardown).outcome, Outcome::ok);
+}
+
 TEST_F(AcknowledgmentTest, UpdateWaitsForItsOwnEngineOnly) {
   engines[0]->reads_messages = false;
   const RequestId delayed_update = submit_request(UpdateCall{describe_call("a", 1000), 1});
