@@ -48,6 +48,12 @@ class CallService {
     GroupTime expiry_time = GroupTime::min();
   };
 
+  // With both members set, the call is direct until the engine has accepted it.
+  struct Route {
+    rules::Pin pin;
+    PinToken direct_token = PinToken::none;
+  };
+
   PendingResponse execute(const CreateCall& request);
   PendingResponse execute(const UpdateCall& request);
   PendingResponse execute(const DeleteCall& request);
@@ -61,14 +67,18 @@ class CallService {
   // Returns a call with a higher request_order that holds `endpoint`, which `leg` of `call` names.
   const rules::Rule* find_newer_holder(const rules::CallDescription& call, const rules::LegDescription& leg,
                                        Endpoint endpoint) const;
+  // `rule` is the present state of `call`, if any.
+  bool can_be_direct(const rules::CallDescription& call, const rules::Rule* rule) const;
+  // Returns nothing if `call` needs an engine that it does not have, and none can take it.
+  std::optional<Route> select_route(const rules::CallDescription& call, const rules::Rule* rule);
   // Returns a pin with room for `call`, which is that of `rule` if possible.
   std::optional<rules::Pin> admit_call(const rules::CallDescription& call, const rules::Rule* rule);
   // Returns false if a call of `cost` cannot be admitted.
   bool renew_allowance(const rules::CallDescription& call, bool may_use_reserve);
-  PendingResponse put_rule(proto::PutRule state, const rules::CallDescription& call, rules::Pin pin,
+  PendingResponse put_rule(proto::PutRule state, const rules::CallDescription& call, Route route,
                            Fingerprint fingerprint);
   // `undo` is set if `request` undoes the last update.
-  PendingResponse update_rule(const rules::Rule& rule, const UpdateCall& request, rules::Pin pin,
+  PendingResponse update_rule(const rules::Rule& rule, const UpdateCall& request, Route route,
                               const proto::UndoRecord* undo = nullptr);
   // Does nothing if the leg's call has changed since it was detached.
   void reattach_leg(const proto::UndoRecord::DetachedLeg& detached);
