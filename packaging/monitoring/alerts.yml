@@ -49,7 +49,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No engine of group {{ $labels.group }} could serve some calls"}
       - alert: PomonaCallsRefused
-        expr: sum by (group, outcome) (rate(pomona_requests_total{outcome=~"no_.*|engine_refused|overloaded"}[1m])) > 0
+        expr: sum by (group, outcome) (rate(pomona_requests_total{outcome=~"no_.*|engine_refused|overloaded|claim_unavailable"}[1m])) > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} refuses requests with {{ $labels.outcome }}"}
@@ -89,6 +89,12 @@ groups:
         expr: sum by (group) (increase(pomona_takeovers_total[15m]) + increase(pomona_evictions_total[15m])) > 5
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} changed its view more than 5 times in 15 minutes"}
+      - alert: PomonaFleetIncomplete
+        expr: >-
+          (pomona_silent_groups > 0 or pomona_fleet_synchronized == 0) and on (group, instance) pomona_serving == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} waits for another group"}
       - alert: PomonaEngineDown
         expr: pomona_engine_up + pomona_engine_draining == 0 and on (group, instance) pomona_serving == 1
         for: 30s

@@ -65,10 +65,21 @@ tests:
     input_series:
       - {series: 'pomona_requests_total{group="0",instance="a",outcome="no_capacity"}', values: 0x100 0+5x20}
       - {series: 'pomona_requests_total{group="0",instance="a",outcome="engine_refused"}', values: 0x100 0+5x20}
+      - {series: 'pomona_requests_total{group="0",instance="a",outcome="claim_unavailable"}', values: 0x100 0+5x20}
       - {series: 'pomona_requests_total{group="0",instance="a",outcome="not_found"}', values: 0+5x120}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="PomonaCallsRefused"})', eval_time: 100m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertname="PomonaCallsRefused",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 2]}
+      - {expr: 'count(ALERTS{alertname="PomonaCallsRefused",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 3]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_serving{group="1",instance="b"}', values: 1x120}
+      - {series: 'pomona_silent_groups{group="0",instance="a"}', values: 0x100 1x20}
+      - {series: 'pomona_fleet_synchronized{group="1",instance="b"}', values: 1x100 0x20}
+      - {series: 'pomona_fleet_synchronized{group="1",instance="c"}', values: 0x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaFleetIncomplete"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaFleetIncomplete",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 2]}
   - interval: 1m
     input_series:
       - {series: 'pomona_peer_up{group="0",instance="a",peer="1"}', values: 1x100 0x20}
