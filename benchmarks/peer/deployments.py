@@ -81,8 +81,6 @@ class Deployment:
     # The active's interface and the bridge's end of it.
     interface: Interface
     bridge_port: Interface
-    # How often it forwards each packet of a call.
-    hop_count: int = 1
     warm_up_s: int = 1
 
 
@@ -119,7 +117,7 @@ def start_pomona(stack: ExitStack, directory: Path, thread_count: int) -> Deploy
     return Deployment(
         namespace, active["pid"],
         lambda duration_s: run_lab("fault", "pause" if duration_s else "kill", "active", f"--duration-s={duration_s}"),
-        Interface(namespace_path, active["name"]), Interface(namespace_path, link["link"]), hop_count=2)
+        Interface(namespace_path, active["name"]), Interface(namespace_path, link["link"]))
 
 
 class Host:

@@ -52,6 +52,7 @@ struct Options {
   // Printable ASCII. With an SDP, it names the sender in statistics and records.
   std::string label;
   std::optional<bool> is_avpf;
+  std::optional<bool> requires_engine;
   std::optional<std::uint32_t> cost;
   std::optional<std::uint32_t> list_limit;
   // Toward the answerer, and toward the offerer.
