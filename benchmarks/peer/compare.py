@@ -29,6 +29,13 @@ SETUP_DURATION_S = 2
 PAUSE_S = 3
 # Only the forwarding node runs on it.
 MEASURED_CPU = max(os.sched_getaffinity(0))
+# About one relay core of two-party G.711 calls. As in rtpengine's measurement, no call starts or ends.
+NATIVE_CALL_COUNTS = {"auto": 20000, "engine": 12000}
+NATIVE_SCENARIO = """\
+duration_s = 4
+cluster = {{ engines = 4, border_controllers = 1, relay_threads = 1 }}
+traffic = {{ calls = {call_count}, setups_per_s = 0, mix = [{{ legs = 2, route = "{route}" }}] }}
+"""
 
 
 @contextmanager
@@ -79,22 +86,23 @@ def measure_forwarding(deployment: Deployment) -> Figures:
     with run_client(deployment, calls=FORWARDING_CALL_COUNT, window=PACKET_WINDOW_SIZE, duration_s=3) as totals:
         initial_cpu_seconds = read_busy_seconds(MEASURED_CPU)
     delivered_per_s = totals["received_count"] / (read_busy_seconds(MEASURED_CPU) - initial_cpu_seconds)
-    return {"Forwarded packets/s per core": delivered_per_s * deployment.hop_count,
-            "Calls per core": delivered_per_s / PACKETS_PER_CALL_PER_S,
+    return {"Calls per core": delivered_per_s / PACKETS_PER_CALL_PER_S,
             "Packets lost meanwhile": totals["sent_count"] - totals["received_count"],
             "Memory per call, KiB": (read_resident_kib(pid) - idle_kib) / FORWARDING_CALL_COUNT,
             "Memory without calls, MiB": idle_kib / 1024}
 
 
-def measure_native_forwarding(directory: Path) -> Figures:
+def measure_native_forwarding(directory: Path, route: str) -> Figures:
     """Loads Pomona from the lab, because the client's sockets cannot fill a core that forwards in native XDP mode."""
     report_path = directory / "report.json"
-    run_command(BIN_DIRECTORY / "pomona-lab", "run", Path(__file__).with_name("native_forwarding.toml"),
-                "--network", "xdp", "--scale", "1", "--report", report_path)
+    scenario_path = directory / "native.toml"
+    scenario_path.write_text(NATIVE_SCENARIO.format(route=route, call_count=NATIVE_CALL_COUNTS[route]))
+    run_command(BIN_DIRECTORY / "pomona-lab", "run", scenario_path, "--network", "xdp", "--scale", "1",
+                "--report", report_path)
     report = json.loads(report_path.read_text())
     packets_per_s_per_core = report["media"]["forwarded_packets_per_s"] / report["relay"]["cpu_cores"]
-    return {"Forwarded packets/s per core": packets_per_s_per_core,
-            "Calls per core": packets_per_s_per_core / 2 / PACKETS_PER_CALL_PER_S}
+    hop_count = 2 if route == "engine" else 1
+    return {"Calls per core": packets_per_s_per_core / hop_count / PACKETS_PER_CALL_PER_S}
 
 
 def measure_setups(deployment: Deployment) -> Figures:
@@ -121,9 +129,9 @@ MEASUREMENTS: dict[str, Callable[[Deployment], Figures]] = {
 }
 SYSTEMS = {"pomona": start_pomona, "rtpengine-ha": start_replicated_rtpengine,
            "rtpengine-alone": start_unreplicated_rtpengine}
-NATIVE_SYSTEM = "pomona-native"
+NATIVE_ROUTES = {"pomona-native": "auto", "pomona-native-engine": "engine"}
 # Pomona's media.workers and rtpengine's num-threads. A system without an entry is left out of that measurement.
-THREAD_COUNTS = {"forwarding": {NATIVE_SYSTEM: 1, "pomona": 1, "rtpengine-ha": 1, "rtpengine-alone": 1},
+THREAD_COUNTS = {"forwarding": dict.fromkeys([*NATIVE_ROUTES, *SYSTEMS], 1),
                  "setups": {"pomona": 1, "rtpengine-ha": 5, "rtpengine-alone": 3},
                  "crash": {"pomona": 3, "rtpengine-ha": 5},
                  "pause": {"pomona": 3, "rtpengine-ha": 5}}
@@ -140,8 +148,8 @@ def compare_systems(measurement: str, systems: list[str], run_count: int) -> Non
         if system not in THREAD_COUNTS[measurement]:
             continue
         with tempfile.TemporaryDirectory(prefix="peer-") as directory, ExitStack() as stack:
-            if system == NATIVE_SYSTEM:
-                figures = measure_native_forwarding(Path(directory))
+            if system in NATIVE_ROUTES:
+                figures = measure_native_forwarding(Path(directory), NATIVE_ROUTES[system])
             else:
                 deployment = SYSTEMS[system](stack, Path(directory), THREAD_COUNTS[measurement][system])
                 figures = MEASUREMENTS[measurement](deployment)
@@ -154,7 +162,8 @@ def compare_systems(measurement: str, systems: list[str], run_count: int) -> Non
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=3, choices=range(1, 11), metavar="1..10", help="default: 3")
-    parser.add_argument("--systems", nargs="+", choices=[NATIVE_SYSTEM, *SYSTEMS], default=[NATIVE_SYSTEM, *SYSTEMS])
+    systems = [*NATIVE_ROUTES, *SYSTEMS]
+    parser.add_argument("--systems", nargs="+", choices=systems, default=systems)
     parser.add_argument("--measurements", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
     arguments = parser.parse_args()
     # Unwinding the stack removes the processes and namespaces.

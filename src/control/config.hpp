@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/feature_level.hpp"
 #include "common/virtual_endpoint_space.hpp"
 #include "placement/capacity_plan.hpp"
 #include "placement/health_monitor.hpp"
@@ -35,6 +36,10 @@ struct Config {
   // How long a new call waits for a standby, or for an engine that may return, before it is refused.
   Duration admission_timeout = 500ms;
 
+  // A bridge that needs no service gets no engine. Turn it off only if every call must pass an engine, which costs
+  // over ten times the CPU time. See journal/direct-calls.md.
+  bool allows_direct_calls = true;
+
   // The packets per second that a relay can forward, as RuleTable::get_packet_rate counts them. 0: no limit.
   std::uint64_t max_packet_rate = 0;
   std::vector<SbcLimit> sbc_limits;
@@ -48,6 +53,9 @@ struct Config {
 
   // For a silent call that awaits its answer. The default of 240 s exceeds the 180 s of RFC 3261's Timer C.
   std::chrono::seconds get_answer_timeout() const { return std::min(4 * idle_timeout, hold_timeout); }
+  bool admits_direct_calls(FeatureLevel level) const {
+    return allows_direct_calls && level >= FeatureLevel::release_0_3;
+  }
 };
 
 }  // namespace pomona::control

@@ -43,8 +43,9 @@ struct LegDescription {
   // Of the RTP toward the SBC, and of that from it.
   PayloadTypeTable payload_types;
   PayloadTypeTable remote_payload_types;
-  proto::Direction direction = proto::SENDRECV;
   std::uint16_t ptime_ms = 0;
+  // A proto::Direction.
+  std::uint8_t direction = proto::SENDRECV;
   bool shares_endpoint : 1 = false;
   bool rtcp_mux : 1 = false;
   // Call.controls blocks some of its packets.
@@ -63,6 +64,9 @@ struct CallDescription {
   bool is_emergency = false;
   bool is_ringing = false;
   bool has_controls = false;
+  // See direct_route.hpp. The second is set if map_payload_types() renumbers a type in either direction.
+  bool needs_engine = true;
+  bool maps_payload_types = false;
   proto::Liveness liveness = proto::LIVENESS_KNOWN;
   std::optional<std::uint64_t> request_order;
   boost::container::static_vector<LegDescription, kMaxLegCount> legs;

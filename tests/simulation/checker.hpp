@@ -15,6 +15,8 @@ struct Expectations {
   Duration max_gap = Duration::max();
   bool forbids_loss = false;
   bool forbids_refusals = false;
+  // A move is a change of the source, so it may then cost the rest of a digit.
+  bool has_switchover = false;
 };
 
 enum class Outage : std::uint8_t { engines, voters };
@@ -49,10 +51,17 @@ class Checker {
   void record_mapping_loss(CallNumber call, TimePoint durable_time);
   // A call that was deleted since then may be listed again, but must still send nothing.
   void record_deletion_loss(CallNumber call, TimePoint durable_time);
+  // Copies of its setup may arrive after the tombstone of the first has expired, and create the call again.
+  void record_overdue_setup(CallNumber call) { calls_[call].has_overdue_setup = true; }
   // The call may be gone. A pending request may create it again, with other virtual endpoints and SSRCs.
   void record_call_loss(CallNumber call) { calls_[call].is_lost = true; }
   // The sender has given the relay a reason to hold the packet that is due now for up to `delay`.
   void record_sender_delay(CallNumber call, std::size_t leg, Duration delay);
+  // See bridged_call.hpp.
+  void record_bridge(CallNumber call) { calls_[call].is_bridged = true; }
+  // A move onto an engine or off it may cost each stream the packets of one ptime.
+  void record_move_start(CallNumber call) { calls_[call].move_end_time = TimePoint::max(); }
+  void record_move_end(CallNumber call) { calls_[call].move_end_time = scheduler_.get_time() + 4 * kPtime; }
   void record_reaping(CallNumber call);
   void record_stored_epoch(std::size_t group, std::uint16_t epoch);
   void forget_epochs(std::size_t group);
@@ -107,6 +116,9 @@ class Checker {
     // From then on, no packet may reach the border.
     TimePoint drain_deadline = TimePoint::max();
     bool is_lost = false;
+    bool has_overdue_setup = false;
+    bool is_bridged = false;
+    TimePoint move_end_time = TimePoint::min();
     // Absent if the deletion has not been acknowledged, or if no node can know of it any more.
     std::optional<TimePoint> deletion_time;
     // Set if it was reaped before its setup was acknowledged.
@@ -121,6 +133,8 @@ class Checker {
   };
 
   void record_arrival(const Tag& tag, Stream& stream, std::string_view receiver);
+  // Returns the time for which a move of `call` may have interrupted `stream`.
+  Duration get_move_allowance(CallNumber call, const Stream& stream) const;
   void check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const;
   std::string format_history(CallNumber call, const Stream& stream) const;
 
