@@ -18,7 +18,7 @@ complete. The promise audit saw an acknowledged ng answer rolled back. The simul
 
 ## Decisions
 
-**Audio goes on, and answers wait.** [docs/recovery.md](../docs/recovery.md#when-an-engine-is-missing) lists what is refused. This reverses
+**Audio goes on, and answers wait.** [docs/recovery.md](../docs/recovery.md) lists what is refused. This reverses
 the earlier choice to admit new calls after 5 s. The price is up to 32 s without ordinary new calls, and up to 5 minutes without
 re-INVITEs for one engine's calls, if the engine and a relay are really gone and the engine does not restart.
 
