@@ -21,11 +21,11 @@ from verdict import Verdict, Violation
 REQUIRED_CHECKS = ("P1 call exists", "P2 payload is the peer's", "P3 gap", "P3 prompt keeps its offset",
                    "P4 RTCP identity", "P4 digit is heard once", "P4 digit is complete", "P5 no older epoch",
                    "P6 acknowledged load")
-# The operations whose loss in a power failure makes a call fail each check. It still gets only its own audio.
+# The operations whose loss in a power failure makes a call fail each check. P2 is never excused.
 LOSS_CAUSES = {"P1 call exists": ("create",), "P1 ng dialog is the same": ("create",),
                "P1 rule is as acknowledged": ("create", "update"), "P3 gap": ("create", "update"),
-               # A duplicate can repeat a lost setup, and an ng delete may only end an offer that is unanswered again.
-               "P1 ended call stays absent": ("create", "negotiation", "delete"),
+               # A duplicate can repeat a lost offer, and a delete may only end an offer that is unanswered again.
+               "P1 ended call stays absent": ("negotiation", "delete"),
                # A stream that has just started loses its anchor too.
                **dict.fromkeys(["P4 sequence number", "P4 timestamp", "P4 timestamp follows time"],
                                ("create", "negotiation"))}

@@ -72,10 +72,10 @@ class CallHistory:
     def may_have_lost(self, operations: tuple[str, ...], time: float = math.inf) -> bool:
         """Returns whether a power loss may have undone one of `operations` that was acknowledged before `time`.
 
-        "negotiation" stands for the answers and re-offers of an ng call.
+        "negotiation" stands for the offers and answers of an ng call.
         """
         if "negotiation" in operations and self.call.protocol == "ng":
-            operations += ("update", "reoffer")
+            operations += ("create", "update", "reoffer")
         return any(change.operation in operations and change.end_time <= time for change in self.unsynced_changes)
 
     def is_direct_throughout(self, start_time: float, end_time: float) -> bool:
