@@ -38,7 +38,7 @@ std::optional<ClaimNumber> ClaimTable::find_own_number(Endpoint endpoint) const 
 }
 
 void ClaimTable::set_claim(const proto::SetClaim& command) {
-  while (shards_.size() < 1U << kShardBitCount) shards_.push_back(std::make_shared<Shard>());
+  if (shards_.empty()) shards_.resize(1U << kShardBitCount, std::make_shared<Shard>());
   Shard& shard = modify_shard(get_shard_index(command.endpoint()));
   if (command.number() == 0) {
     claim_count_ -= shard.erase(command.endpoint());
@@ -79,6 +79,7 @@ ClaimTable::Shard& ClaimTable::modify_shard(std::size_t index) {
 template <typename Predicate>
 void ClaimTable::erase_claims(Predicate is_obsolete) {
   for (std::size_t index = 0; index < shards_.size(); ++index) {
+    if (shards_[index]->empty()) continue;
     claim_count_ -= absl::erase_if(modify_shard(index), [&](const auto& entry) {
       return is_obsolete(unpack_endpoint(entry.first), entry.second);
     });
