@@ -228,7 +228,7 @@ class Dialog(ABC):
         exchange.start_time = time.time()
         transport: HttpClient | NgClient = self._client.http if self._call.protocol == "http" else self._client.ng
         await transport.complete_exchange(exchange)
-        if exchange.outcome == "refused" and exchange.is_refused_for_missing_engine():
+        if exchange.outcome == "refused" and exchange.is_refused_for_outage():
             exchange.outcome = "unanswered"
         exchange.end_time = time.time()
         self._client.recorder.add_event(exchange)

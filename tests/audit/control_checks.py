@@ -34,7 +34,7 @@ def check_responses(history: History, verdict: Verdict) -> None:
                 "version_mismatch" in str(exchange.attempts[-1:])
                 and history.calls[call.number].may_have_lost(("update",), exchange.start_time))
         verdict.judge_item("request is answered", is_answered, *context)
-        if exchange.is_refused_for_missing_engine() and not exchange.is_duplicate:
+        if exchange.is_refused_for_outage() and not exchange.is_duplicate:
             scopes = {fault.allowed_refusals for fault in faults if fault.is_outage_at(exchange.end_time)}
             verdict.judge_item("refusal is justified", "all" in scopes, *context)
         if exchange.is_duplicate or exchange.outcome == "unanswered":

@@ -13,7 +13,7 @@ SAMPLE_RATE = 8000
 PACKET_SAMPLE_COUNT = 160
 DTMF_PAYLOAD_TYPE = 101
 DIGIT_PACKET_COUNT = 8
-MISSING_ENGINE_CAUSES = ("no engine answers the new active",)
+OUTAGE_CAUSES = ("no engine answers the new active", "the new active does not have the log yet")
 # The interval of a journal's disk copy, and the time for one sync and for stopping the voters.
 MAX_LOST_DURATION_S = 0.15
 RTP_HEADER = struct.Struct("!BBHII")
@@ -73,7 +73,7 @@ class Exchange:
     # Time, server and raw response or error of each attempt.
     attempts: list[tuple[float, str, str]] = field(default_factory=list)
     has_unanswered_http_attempt: bool = False
-    # Or ok, refused, not_found, error. A refusal for a missing engine states no result, and counts as unanswered.
+    # Or ok, refused, not_found, error. A refusal for an outage states no result, and counts as unanswered.
     outcome: str = "unanswered"
     engine: str | None = None
     local_endpoints: list[str | None] = field(default_factory=list)
@@ -88,10 +88,10 @@ class Exchange:
     def is_late_duplicate(self) -> bool:
         return self.retry_deadline is not None
 
-    def is_refused_for_missing_engine(self) -> bool:
-        """Only this cause may refuse a request other than a setup: no engine answers a new active."""
+    def is_refused_for_outage(self) -> bool:
+        """Only a new active that lacks its engines or its log may refuse a request other than a setup."""
         return self.operation != "create" and any(
-            cause in response for _, _, response in self.attempts[-1:] for cause in MISSING_ENGINE_CAUSES)
+            cause in response for _, _, response in self.attempts[-1:] for cause in OUTAGE_CAUSES)
 
     def has_unknown_effect(self) -> bool:
         # An HTTP refusal is not remembered, so an earlier attempt that a paused relay still holds can be admitted.

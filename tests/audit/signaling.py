@@ -7,7 +7,7 @@ import time
 from typing import Any
 
 from cluster import Cluster
-from record import MISSING_ENGINE_CAUSES, Endpoint, Exchange, parse_endpoint
+from record import OUTAGE_CAUSES, Endpoint, Exchange, parse_endpoint
 
 REQUEST_TIMEOUT_S = 10
 # Above the 500 ms for which a setup may wait for admission.
@@ -15,7 +15,7 @@ HTTP_ATTEMPT_TIMEOUT_S = 0.7
 NG_ATTEMPT_TIMEOUT_S = 0.15
 REFUSAL_CODES = ("no_standby", "no_capacity", "no_ports", "overloaded")
 # For anything but a setup, ng states a refusal only in the text of an error.
-NG_REFUSAL_PATTERN = re.compile("|".join([*MISSING_ENGINE_CAUSES, "no confirmed standby", "no free capacity",
+NG_REFUSAL_PATTERN = re.compile("|".join([*OUTAGE_CAUSES, "no confirmed standby", "no free capacity",
                                           "no engine processes media", "the engines refuse"]))
 NG_TAGS = ("caller", "callee")
 

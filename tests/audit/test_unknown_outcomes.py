@@ -6,7 +6,7 @@ from typing import Any
 import pytest
 
 from checker import judge_record
-from record import RTP_HEADER, Call, Datagram, Event, Exchange, Fault, Record
+from record import OUTAGE_CAUSES, RTP_HEADER, Call, Datagram, Event, Exchange, Fault, Record
 
 ABSENT, EXISTS, RULE = "P1 ended call stays absent", "P1 call exists", "P1 rule is as acknowledged"
 ENDPOINT, ANSWERED, GAP, REFUSAL = ("P2 endpoint belongs to the call", "request is answered", "P3 gap",
@@ -105,8 +105,10 @@ def test_request_may_fail_only_in_an_outage(outcome: str, check: str, time: floa
 
 
 @pytest.mark.parametrize("allowed_refusals, is_excused", [("all", True), ("none", False)])
-def test_missing_engine_excuses_a_refused_teardown_only_with_setups(allowed_refusals: str, is_excused: bool) -> None:
-    teardown = make_exchange(2, "delete", "unanswered", attempts=[(2.5, "", "no engine answers the new active")])
+@pytest.mark.parametrize("cause", OUTAGE_CAUSES)
+def test_outage_excuses_a_refused_teardown_only_with_setups(allowed_refusals: str, is_excused: bool,
+                                                            cause: str) -> None:
+    teardown = make_exchange(2, "delete", "unanswered", attempts=[(2.5, "", cause)])
     outage = replace(OUTAGE, allowed_refusals=allowed_refusals)
     assert (REFUSAL not in list_failed_checks("http", [outage, SETUP, teardown])) == is_excused
 
