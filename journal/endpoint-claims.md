@@ -60,3 +60,5 @@ Muting every group after each outage of 700 ms would close that, but would make 
 The model has neither declarations, nor a claimant that loses changes. `tests/fleet/random_order_test.cpp` runs the code with the latter, and with delays of up to 4 s. Its first run found a crash:
 a request remembered that its previous home had been unavailable. A review found that a setup could revoke one endpoint and then be refused for the other, so revocations now wait for all homes.
 The simulation found that a re-INVITE of a pending leg was refused although it changed no endpoint.
+It also found that such a re-INVITE confirmed the leg too early: its teardown was lost, another group's call used and released the port, and the grant then
+resumed the stale leg. A pending leg now stays unconfirmed. The price is that a leg whose SBC sends nothing needs another update after the grant.

@@ -33,6 +33,9 @@ void mark_pending_legs(const rules::RuleTable& table, const rules::CallDescripti
     proto::LegState& leg = *state.mutable_legs(index);
     leg.set_is_claim_pending(
         std::ranges::any_of(make_leg(call.legs[index], leg).list_exclusive_endpoints(), lacks_claim));
+    // Only a confirmation after the grant counts. Before it, another group's call can use and release the endpoint
+    // without revoking this leg.
+    if (leg.is_claim_pending() && rule != nullptr && rule->legs[index].is_unconfirmed) leg.set_is_unconfirmed(true);
   }
 }
 

@@ -11,7 +11,8 @@ namespace pomona::fleet {
 // Returns the leg that `description` and `state` would become.
 rules::Leg make_leg(const rules::LegDescription& description, const proto::LegState& state);
 
-// Sets is_claim_pending in each leg of `state`, which is about to be put with `call`.
+// Sets is_claim_pending in each leg of `state`, which is about to be put with `call`. A pending leg that is
+// unconfirmed stays so.
 void mark_pending_legs(const rules::RuleTable& table, const rules::CallDescription& call, proto::PutRule& state);
 
 class PendingLegs {

@@ -190,6 +190,30 @@ TEST_F(FleetTest, SetupThatLacksOneHomeRevokesNoOtherEndpoint) {
   EXPECT_TRUE(is_sending(0, holder));
 }
 
+TEST_F(FleetTest, PendingLegStaysMuteIfItsEndpointIsUsedAndReleasedBeforeItsGrant) {
+  const Topology& topology = environment.topology;
+  proto::Call call = create_call(1, get_endpoint(2));
+  scheduler.advance_time(200ms);
+  environment.checker.set_permits_outages(true);
+  for (std::size_t pair = 0; pair < topology.relay_count * topology.relay_count; ++pair) {
+    faults.cut_link({Plane::media, topology.get_relay_host(1, pair / topology.relay_count),
+                     topology.get_relay_host(2, pair % topology.relay_count)},
+                    3s);
+  }
+  faults.cut_power(topology.list_voter_hosts(1), 20ms);
+  scheduler.advance_time(1s);
+
+  call.set_cost(2);
+  ASSERT_EQ(execute_request(1, UpdateCall{call, 1, {control::EndpointClaim::wait}}).outcome, Outcome::ok);
+  lose_teardown(1, call);
+  cluster.get_border(0).end_call(get_number(create_call(0, get_endpoint(2))), /*loses_teardown=*/false);
+  ASSERT_TRUE(get_leg(1, call).is_claim_pending);
+
+  scheduler.advance_time(faults.get_remaining_time() + 2s);
+  EXPECT_FALSE(get_leg(1, call).is_claim_pending);
+  EXPECT_FALSE(is_sending(1, call));
+}
+
 TEST_F(FleetTest, CallsGoOnWhileTheirHomeIsDown) {
   proto::Call call = create_call(1, get_endpoint(2));
   const proto::Call held = create_call(2, get_endpoint(0));
