@@ -356,7 +356,7 @@ class XdpRelayProcessTest : protected RelayNetwork, public RelayProcessTest {
   }
 
   void expect_no_table_loss() {
-    for (int id = 0; id < 3; ++id) EXPECT_THAT(read_log(id), testing::Not(HasSubstr("cause=recovery")));
+    for (int id = 0; id < 3; ++id) EXPECT_THAT(read_log(id), testing::Not(HasSubstr("may_lack_changes=true")));
   }
 };
 
@@ -392,18 +392,17 @@ TEST_F(XdpRelayProcessTest, GroupKeepsItsTableWhenAllInterfacesAreRecreatedAtOnc
   expect_no_table_loss();
 }
 
-TEST_F(XdpRelayProcessTest, ActiveWithChangedMacExitsOnlyAfterAStandbyHasTakenOver) {
+TEST_F(XdpRelayProcessTest, ActiveWithChangedMacAndNoPeerExitsAndItsTableSurvives) {
   relays[1 - start_group(2)].process.reset();
   const int active = wait_for_active(0);
   bridge.run_command(fmt::format("ip link set media{} address 02:00:00:00:00:99", active));
   ASSERT_TRUE(wait_for_log(active, "event=interface_changed"));
-  // Longer than the handover timeout of SIGTERM.
-  EXPECT_FALSE(test::run_until(
-      loop, [&] { return !is_running(active); }, 6s));
-  start_relay(1 - active, 2);
+  // Nothing answers on its media link, so waiting for a standby would only prolong the outage.
   ASSERT_TRUE(wait_until([&] { return !is_running(active); }));
   EXPECT_EQ(relays[active].process->wait_for_exit(), 1);
+  start_relay(1 - active, 2);
   EXPECT_EQ(wait_for_active(0), 1 - active);
+  EXPECT_THAT(read_log(1 - active), HasSubstr("voter=witness-0 may_lack_changes=false"));
   expect_no_table_loss();
 }
 
