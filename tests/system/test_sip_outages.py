@@ -118,13 +118,14 @@ def test_final_response_is_dropped_for_as_long_as_it_is_retransmitted(cluster: C
     caller.start_call(callee.make_uri(), "")
     callee.receive_request("INVITE")
     offer = callee.make_sdp()
-    with pause_nodes(cluster, "relays", excluded_name=cluster.get_status()["active"]):
-        wait_until(lambda: not cluster.get_status()["standbys"], "the active has no standby")
+    with pause_nodes(cluster, "relays", cluster.get_status()["active"]), pause_nodes(cluster, "witnesses"):
         # RFC 3261 sends 11 copies in 32 s. The script has no timer, so their intervals do not matter.
         for _ in range(11):
             callee.send_response(200, offer)
-        with pytest.raises(TimeoutError):
-            caller.receive_response(200)
+        # Each copy has two commands, which time out after 2 s each.
+        for _ in range(2):
+            with pytest.raises(TimeoutError):
+                caller.receive_response(200)
     cluster.wait_for_standbys()
     retransmit_until_forwarded(lambda: callee.send_response(200, offer), lambda: caller.receive_response(200))
     caller.send_request("ACK", caller.make_sdp())
