@@ -15,11 +15,15 @@ TEST_F(RtpengineTest, PlaysPromptsFromTheElapsedTime) {
   relay.send_message(make_session(3, make_prompt_call("ulaw.wav"), 2 * kPromptPartDuration));
   EXPECT_NEAR(measure_prompt(3), 1500, 50);
   relay.send_message(make_session(4, make_prompt_call("ulaw.wav"), 3 * kPromptPartDuration));
-  relay.send_message(make_session(5, make_prompt_call(directory.get_path() / "ulaw.wav")));
+  const TemporaryDirectory other_directory;
+  write_prompt(other_directory.get_path() / "ulaw.wav");
+  relay.send_message(make_session(5, make_prompt_call(other_directory.get_path() / "ulaw.wav")));
+  relay.send_message(make_session(7, make_prompt_call(directory.get_path() / "ulaw.wav")));
+  EXPECT_NEAR(measure_prompt(7), 500, 50);
   relay.send_message(make_session(6, make_prompt_call("")));
   EXPECT_NEAR(measure_prompt(6), 440, 20);
   EXPECT_TRUE(relay.get_stream(4).empty()) << "the prompt had ended";
-  EXPECT_TRUE(relay.get_stream(5).empty()) << "a prompt may not be a path";
+  EXPECT_TRUE(relay.get_stream(5).empty()) << "a prompt may not be outside prompt_directory";
 }
 
 TEST_F(RtpengineTest, RepeatsAResumedPromptFromItsStart) {
