@@ -59,6 +59,9 @@ The journal of 120,000 calls had 30.3 MB of snapshot and 7.0 MB of entries. All 
 Of the 376 ms, protobuf took 104, the table 83, the kernel's page faults 52, `malloc` 35 and the checksums 22. No function had over 8%, so there was nothing local to fix. Parsing needs no table, so it moved.
 The checksums stay in front of it, because a call that does not parse is fatal. With all of that on three busy cores, the helper threads gained no wall time: 453 to 515 ms, against 454 to 509.
 
+The target of 500 ms is not shown. Four runs of `scenarios/restart_all_relays.toml` had 16 to 23% of steal time, so none counts. The active's load took 459 ms before the parsing moved, and 650, 417 and 428 ms
+after that, with the direct calls' longer parsing. The worst stream resumed 0.9 s, 7.6 s, 1.5 s and 1.0 s after the restart; in those runs the lab also lost 7 to 52% of its packets outside the fault.
+
 Not tried: huge pages for the table, which would change the memory use of every relay; a faster checksum, which needs another library; forwarding while the load runs, which would use rules that later entries change.
 
 ## Wrong guesses

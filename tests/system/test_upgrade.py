@@ -15,8 +15,7 @@ from pathlib import Path
 import pytest
 
 from conftest import require_root
-from kamailio import make_rtpengine_scenario
-from lab import BIN_DIRECTORY, Cluster, wait_until
+from lab import BIN_DIRECTORY, IDLE_SCENARIO, Cluster, wait_until
 from ng_client import NgCall
 from scenario import make_fault, write_scenario
 
@@ -100,7 +99,7 @@ def test_agents_are_upgraded_after_the_level_has_risen(tmp_path: Path, previous_
         call.send_sdp("answer", "ab")
         return call
 
-    (tmp_path / "scenario.toml").write_text(make_rtpengine_scenario(3, 300))
+    (tmp_path / "scenario.toml").write_text(IDLE_SCENARIO.replace("[cluster]", "[cluster]\nengine_type = 'rtpengine'"))
     run_previous_lab(previous_lab, tmp_path, "up", tmp_path / "scenario.toml", "--network", "xdp", "--direct-links",
                      "--client-namespace", str(cluster.client_namespace))
     try:
