@@ -32,8 +32,10 @@ struct Options {
 // The SBC and the engine. Packet N belongs to stream N % stream count, and has N at the end of its payload.
 class Hosts {
  public:
-  Hosts(const Options& options, std::span<const std::uint32_t> slots, port::Queue& queue)
-      : packets_per_s_(options.packets_per_s), queue_(queue) {
+  Hosts(const Options& options, std::span<const std::uint32_t> slots, auto& feeder)
+      : packets_per_s_(options.packets_per_s),
+        queue_(feeder.get_queue(0)),
+        get_poll_time_([&feeder] { return feeder.get_poll_time(); }) {
     for (std::size_t index = 0; index < slots.size(); ++index) {
       if (options.is_direct) {
         streams_.push_back({slots[index], false, slots[index ^ 1]});
@@ -49,12 +51,16 @@ class Hosts {
     const std::uint64_t first_number = sent_count_;
     const std::uint64_t end_number = first_number + packets_per_s_ * to_seconds(duration);
     std::uint64_t correct_count = 0;
+    batch_poll_ns_.clear();
     for (TimePoint send_time = Clock::now();
          correct_count < end_number - first_number && Clock::now() < send_time + 50ms;) {
       const std::uint64_t batch_end = std::min<std::uint64_t>(sent_count_ + lab::kFeederBatchSize, end_number);
       if (sent_count_ < end_number && batch_end <= packets_per_s_ * to_seconds(Clock::now() - start_time_)) {
+        const std::uint64_t batch_size = batch_end - sent_count_;
+        const Duration initial_poll_time = get_poll_time_();
         while (sent_count_ < batch_end) write_packet(sent_count_++);
         queue_.transmit_frames();
+        batch_poll_ns_.push_back(1e9 * to_seconds(get_poll_time_() - initial_poll_time) / batch_size);
         send_time = Clock::now();
       }
       for (auto frames = queue_.receive_frames(); !frames.empty(); frames = queue_.receive_frames()) {
@@ -62,6 +68,12 @@ class Hosts {
       }
     }
     return {end_number - first_number, correct_count};
+  }
+
+  // Per packet, over the batches of the last exchange. Steal time counts as softirq time, but affects few batches.
+  double compute_median_poll_ns() {
+    std::ranges::sort(batch_poll_ns_);
+    return batch_poll_ns_.at(batch_poll_ns_.size() / 2);
   }
 
  private:
@@ -101,6 +113,8 @@ class Hosts {
 
   double packets_per_s_;
   port::Queue& queue_;
+  std::function<Duration()> get_poll_time_;
+  std::vector<double> batch_poll_ns_;
   std::vector<Stream> streams_;
   TimePoint start_time_ = Clock::now();
   std::uint64_t sent_count_ = 0;
@@ -161,7 +175,7 @@ bool run_benchmark(const Options& options) {
   }
   queue.transmit_frames();
 
-  Hosts hosts(options, slots, queue);
+  Hosts hosts(options, slots, *feeder);
   hosts.exchange_packets(kWarmUpDuration);
   clockid_t worker_clock{};
   pthread_getcpuclockid(worker.native_handle(), &worker_clock);
@@ -170,8 +184,10 @@ bool run_benchmark(const Options& options) {
   const auto [sent_count, correct_count] = hosts.exchange_packets(from_seconds(options.duration_s));
   const double poll_ns = 1e9 * to_seconds(feeder->get_poll_time() - initial_poll_time) / correct_count;
   const double worker_ns = 1e9 * to_seconds(read_cpu_time(worker_clock) - initial_worker_time) / correct_count;
-  fmt::print("packets_per_s_per_core={:.0f} softirq_ns={:.0f} worker_ns={:.0f} lost={} of {}\n",
-             1e9 / (poll_ns + worker_ns), poll_ns, worker_ns, sent_count - correct_count, sent_count);
+  fmt::print(
+      "packets_per_s_per_core={:.0f} softirq_ns={:.0f} median_softirq_ns={:.0f} worker_ns={:.0f} lost={} of {}\n",
+      1e9 / (poll_ns + worker_ns), poll_ns, hosts.compute_median_poll_ns(), worker_ns, sent_count - correct_count,
+      sent_count);
   return correct_count == sent_count;
 }
 

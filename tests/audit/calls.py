@@ -200,7 +200,8 @@ class Dialog(ABC):
         expects_audio = completes_negotiation and self._direction == "sendrecv"
         changes_route, self._signaled_route = self._route != self._signaled_route, self._route
         exchange = await self._record_exchange(
-            Exchange(self._call.number, operation, request, list(self._ports), expects_audio, self._route, changes_route))
+            Exchange(self._call.number, operation, request, list(self._ports), expects_audio, self._route,
+                     changes_route))
         self._has_unknown_rule |= exchange.has_unknown_effect()
         if operation != "get":
             self.changes.append(exchange)

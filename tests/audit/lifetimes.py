@@ -35,8 +35,8 @@ class LifetimeRunner:
         self._has_ended.set()
 
     def _make_dialog(self, protocol: str, service: str = "bridge") -> Dialog:
-        dialog = self._client.make_dialog(self._random, protocol, service,
-                                          route=self._random.choice(["auto", "engine"]) if service == "bridge" else "engine")
+        route = self._random.choice(["auto", "engine"]) if service == "bridge" else "engine"
+        dialog = self._client.make_dialog(self._random, protocol, service, route=route)
         # Random duplicates of the last requests would prolong the audit.
         dialog.duplicate_fraction = 0
         return dialog
