@@ -97,6 +97,7 @@ struct KernelEngine {
 
 inline constexpr uint32_t kKernelEngineCount = 1024;
 inline constexpr uint32_t kKernelPeerCount = 8;
+inline constexpr uint32_t kPeerOffsetCount = 1 << 18;
 
 // A worker is overloaded when this many frames of calls wait for it. That can leave a gap in every stream, so it lasts
 // until each has had its next packet.
@@ -149,6 +150,8 @@ struct alignas(128) KernelWorker {
   uint64_t neighbor_macs[UINT16_MAX + 1];
   // By hash_address. Set for every engine, relay and witness that the worker has known.
   bool is_cluster_host[UINT16_MAX + 1];
+  // By slot, modulo the size: the low byte of the distance to a direct leg's peer, or 0. It is only a prefetch hint.
+  int8_t peer_offsets[kPeerOffsetCount];
 };
 
 // Per CPU.
