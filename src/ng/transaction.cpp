@@ -66,7 +66,8 @@ Transaction::Step Transaction::compute_next_step(const control::Response& respon
   if (response.outcome == Outcome::engine_refused) return refuse_description(response.message);
   if (phase_ == Phase::creating && command_.options.expects_refusal &&
       (response.outcome == Outcome::no_capacity || response.outcome == Outcome::no_ports)) {
-    is_group_full_ = true;
+    // An outage may end between this refusal and the next read, so only a second refusal counts.
+    if (!std::exchange(is_group_full_, true)) return repeat_read();
     return refuse_description(response.message);
   }
   // A retransmitted first offer finds the call that its original has created, and must be refused like that one.
@@ -208,8 +209,9 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   if (!call) return refuse_description(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
   if (record == nullptr) {
-    return control::CreateCall{*call, fingerprint_, get_dialog_key(), get_early_dialog_key(),
-                               compute_call_key(command_.call_id)};
+    // The group remembers the fingerprint of a refused setup, and would repeat that refusal without a new decision.
+    return control::CreateCall{*call, is_group_full_ ? control::Fingerprint::none : fingerprint_, get_dialog_key(),
+                               get_early_dialog_key(), compute_call_key(command_.call_id)};
   }
   return control::UpdateCall{*call,          record->version,         claims,     write_fingerprint_,
                              kWaitsForDrain, std::move(offered_call), dialog_keys};
