@@ -213,6 +213,7 @@ void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view re
     end_time = std::max(end_time, scheduler_.get_time() + 3 * kPtime);
   }
   check_gap(tag.call, stream, receiver);
+  check_move_loss(tag, stream);
   if (expectations_.forbids_loss && get_move_allowance(tag.call, stream) == 0ms &&
       stream.last_arrival > expectations_time_ && tag.sender == stream.last_tag.sender &&
       tag.packet_number != stream.last_tag.packet_number + 1) {
@@ -224,14 +225,33 @@ void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view re
   if (stream.last_arrival >= stream.sender_delay_end) stream.sender_delay = {};
 }
 
+void Checker::record_move_start(CallNumber number) {
+  Call& call = calls_[number];
+  call.move_count = scheduler_.get_time() < call.move_end_time ? call.move_count + 1 : 1;
+  call.move_end_time = TimePoint::max();
+}
+
+// A packet that its sender has delayed travels with the next one, so a move can lose both.
+void Checker::check_move_loss(const Tag& tag, const Stream& stream) const {
+  const Call& call = calls_.at(tag.call);
+  const Tag& previous = stream.last_tag;
+  if (!expectations_.forbids_loss || scheduler_.get_time() >= call.move_end_time ||
+      stream.last_arrival <= expectations_time_ || tag.digit_number != 0 || previous.digit_number != 0) {
+    return;
+  }
+  const std::uint32_t max_step = 1 + call.move_count + (stream.sender_delay >= kPtime ? 1 : 0);
+  check_promise(tag.audio_number <= previous.audio_number + max_step, "P3: {} moves of call {} have lost {} packets",
+                call.move_count, tag.call, tag.audio_number - previous.audio_number - 1);
+}
+
 Duration Checker::get_move_allowance(CallNumber call, const Stream& stream) const {
   const TimePoint now = scheduler_.get_time();
   const TimePoint end_time = calls_.at(call).move_end_time;
   if (expectations_.has_switchover && stream.last_tag.digit_number != 0 && stream.last_arrival < end_time) {
     return now - stream.last_arrival;
   }
-  // The rest of a digit also waits for the packet that the move has lost.
-  return now < end_time ? 2 * kPtime : 0ms;
+  // The rest of a digit also waits for the packet that a move has lost.
+  return now < end_time ? 2 * kPtime * calls_.at(call).move_count : 0ms;
 }
 
 void Checker::check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const {

@@ -60,7 +60,7 @@ class Checker {
   // See bridged_call.hpp.
   void record_bridge(CallNumber call) { calls_[call].is_bridged = true; }
   // A move onto an engine or off it may cost each stream the packets of one ptime.
-  void record_move_start(CallNumber call) { calls_[call].move_end_time = TimePoint::max(); }
+  void record_move_start(CallNumber number);
   void record_move_end(CallNumber call) { calls_[call].move_end_time = scheduler_.get_time() + 4 * kPtime; }
   void record_reaping(CallNumber call);
   void record_stored_epoch(std::size_t group, std::uint16_t epoch);
@@ -119,6 +119,8 @@ class Checker {
     bool has_overdue_setup = false;
     bool is_bridged = false;
     TimePoint move_end_time = TimePoint::min();
+    // The moves that have followed each other without a pause.
+    std::uint32_t move_count = 0;
     // Absent if the deletion has not been acknowledged, or if no node can know of it any more.
     std::optional<TimePoint> deletion_time;
     // Set if it was reaped before its setup was acknowledged.
@@ -133,6 +135,7 @@ class Checker {
   };
 
   void record_arrival(const Tag& tag, Stream& stream, std::string_view receiver);
+  void check_move_loss(const Tag& tag, const Stream& stream) const;
   // Returns the time for which a move of `call` may have interrupted `stream`.
   Duration get_move_allowance(CallNumber call, const Stream& stream) const;
   void check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const;

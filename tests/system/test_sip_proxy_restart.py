@@ -13,7 +13,7 @@ from phone import Message, Phone
 from sip_calls import accept_invite, check_audio, connect_call, end_call, has_call, send_reinvite, start_forked_call
 from sip_outages import send_during_relay_outage
 
-pytestmark = pytest.mark.parametrize("shared_cluster", ["direct"], indirect=True)
+pytestmark = pytest.mark.parametrize("shared_cluster", ["reference", "direct"], indirect=True)
 
 
 @pytest.fixture

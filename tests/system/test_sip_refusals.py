@@ -11,7 +11,7 @@ from lab import Cluster
 from phone import Phone
 from sip_calls import accept_invite, check_audio, connect_call, end_call, has_call, send_reinvite, start_forked_call
 
-pytestmark = pytest.mark.parametrize("shared_cluster", ["direct"], indirect=True)
+pytestmark = pytest.mark.parametrize("shared_cluster", ["reference", "direct"], indirect=True)
 
 
 @pytest.fixture(scope="module")

@@ -13,7 +13,7 @@ from phone import BOUNDARY, Phone
 from rtp import RtpEndpoint
 from sip_calls import accept_invite, check_audio, connect_call, end_call, has_call, send_reinvite, start_forked_call
 
-pytestmark = pytest.mark.parametrize("shared_cluster", ["direct"], indirect=True)
+pytestmark = pytest.mark.parametrize("shared_cluster", ["reference", "direct"], indirect=True)
 # Kamailio's tm module keeps a completed transaction for 5 s.
 TRANSACTION_EXPIRY_S = 6
 CONTROL_SOCKET = "tcp:198.18.0.10:2049"
