@@ -30,6 +30,6 @@ def test_ng_commands_get_replies_while_no_engine_answers_the_new_active():
         assert poll_until(lambda: send_ng_command(cluster, "ping", 0.5), 10)
         address = f"IN IP4 {cluster.client_address}"
         sdp = f"v=0\r\no=- 1 1 {address}\r\nc={address}\r\nm=audio 30000 RTP/AVP 0\r\n"
-        reply = poll_until(lambda: send_ng_command(cluster, "offer", 1, sdp=sdp), 5)
+        reply = poll_until(lambda: send_ng_command(cluster, "offer", 1, sdp=sdp, flags=["route=engine"]), 5)
         assert reply and reply["result"] != "ok", reply
         assert poll_until(lambda: send_ng_command(cluster, "delete", 1), 5), "no reply to delete within 5 s"
