@@ -7,6 +7,8 @@ namespace {
 
 // After a source change, packets of the previous source can be reordered ones for this long.
 constexpr StreamTime kSourceOverlap = 200ms;
+// With the lease that precedes a takeover, this covers the longest wait for a reordered packet.
+constexpr StreamTime kMaxDelayAcrossTakeover = 45ms;
 
 // A reservation for inserted events changes the sequence offset, but not the anchor.
 bool is_same_anchor(Anchor left, const Anchor& right) {
@@ -97,6 +99,13 @@ Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payl
   if (local_.is_blocked) return Verdict::hold;
   const auto [clock_rate, is_event] = parameters_.payload_types.get_class(header.payload_type);
   if (!is_event && precedes_source_change(header, arrival_time)) return Verdict::late_or_duplicate;
+  // Without a position, only an anchor that still applies shows whether the previous active has sent a later packet.
+  if (local_.is_position_inherited && !local_.is_position_reported && !context.follows_switchover &&
+      header.ssrc == mapping_->anchor.source_ssrc &&
+      (local_.lacks_offsets || (is_event && has_anchor_of_earlier_pin())) &&
+      arrival_time < context.predecessor_end_time + kMaxDelayAcrossTakeover) {
+    return Verdict::late_or_duplicate;
+  }
   if (!mapping_) {
     // The output starts with the first source's own values.
     hot_.highest_sequence = header.sequence_number - 1U;

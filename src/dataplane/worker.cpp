@@ -87,6 +87,8 @@ bool Worker::apply_commands() {
 }
 
 void Worker::apply_command(const PrefaultFramePool& /*command*/) {
+  // The active has passed on no frame yet, and has sent later packets than any that the switch has flooded here.
+  pool_.drop_frames(backlog_, DropReason::not_active);
   // One packet of 20 ms of G.711 in each direction.
   constexpr std::size_t kBytesPerLeg = 512;
   pool_.start_prefault(table_.get_entries().size() * kBytesPerLeg);

@@ -220,6 +220,20 @@ TEST_F(PositionTest, SwitchoverLosesNoReorderedPacketOfAnInsertedDigit) {
   EXPECT_EQ(output.size(), 56U);
 }
 
+TEST_F(PositionTest, TakeoverWithoutAPositionSendsNoOvertakenPacketOfASourceWithAFastClock) {
+  context.reports_positions = false;
+  source.clock_rate = 16000;
+  send_audio(source, 50);
+  const TestPacket late_packet = source.make_audio(context.now + 20ms);
+  send_audio(source, 1, 40ms);
+  advance_time(15ms);
+  take_over();
+  advance_time(5ms);
+  EXPECT_EQ(send_packet(late_packet), Verdict::late_or_duplicate);
+  send_audio(source, 10);
+  EXPECT_EQ(output.size(), 60U);
+}
+
 TEST_F(PositionTest, ClockThatStopsAtATakeoverRepeatsNoTimestamp) {
   send_audio(source, 23);
   context.now += 20ms;

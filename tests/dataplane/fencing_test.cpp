@@ -87,6 +87,16 @@ TEST_F(FencingTest, ChecksTheLeaseAgainAfterBuildingABatch) {
   }
 }
 
+TEST_F(FencingTest, SuccessorSendsOnlyTheFramesThatArriveDuringTheSwitchover) {
+  submit_command(SetRole{false, kEpoch});
+  receive_media(1);
+  submit_command(PrefaultFramePool{});
+  receive_media(2);
+  dataplane.set_lease(kNextEpoch, TimePoint::max());
+  submit_command(SetRole{.is_active = true, .epoch = kNextEpoch, .follows_switchover = true});
+  EXPECT_EQ(count_sent_media(), 2U);
+}
+
 TEST(Prefaulting, DelaysABarrierButNoTakeover) {
   RelayHarness relay(make_config(), 1);
   // Their share of the frame pool takes eight polls to prefault.

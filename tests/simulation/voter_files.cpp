@@ -57,7 +57,8 @@ void VoterFiles::erase_disk() {
 void VoterFiles::restore_backup() {
   vote.restore_backup(backup_.vote);
   journal.disk_copy = backup_.disk_copy;
-  durable_time = backup_.durable_time;
+  // The runtime file takes precedence, and may have come from a damaged disk copy.
+  durable_time = std::min(durable_time, backup_.durable_time);
   is_disk_copy_intact = false;
 }
 
