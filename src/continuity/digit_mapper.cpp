@@ -41,6 +41,8 @@ std::optional<DigitMatch> DigitMapper::Digit::match_part(const DigitPacket& pack
   const auto& [header, event] = std::tie(packet.header, packet.event);
   const bool is_candidate = candidate != Candidate::none && packet.get_key().compute_hash() == candidate_key_hash;
   if (event.code != key.code || (is_candidate && candidate == Candidate::new_digit)) return std::nullopt;
+  // Waiting would let the audio overtake this start, and this relay has sent nothing that it could repeat.
+  if (!is_sent && has_end && header.marker && packet.is_first()) return std::nullopt;
   // A source that lasted only a few packets may be unknown. One that stops within a digit may end its own part.
   const StreamTime age = packet.arrival_time - first_time;
   const bool is_start_source = has_start_ssrc && header.ssrc == start_ssrc;

@@ -99,8 +99,8 @@ Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payl
   if (local_.is_blocked) return Verdict::hold;
   const auto [clock_rate, is_event] = parameters_.payload_types.get_class(header.payload_type);
   if (!is_event && precedes_source_change(header, arrival_time)) return Verdict::late_or_duplicate;
-  // Without a position, only an anchor that still applies shows whether the previous active has sent a later packet.
-  if (local_.is_position_inherited && !local_.is_position_reported && !context.follows_switchover &&
+  // After a recovery, only an anchor that still applies shows whether the previous active has sent a later packet.
+  if (local_.is_position_inherited && !context.predecessor_clock_lead && !context.follows_switchover &&
       header.ssrc == mapping_->anchor.source_ssrc &&
       (local_.lacks_offsets || (is_event && has_anchor_of_earlier_pin())) &&
       arrival_time < context.predecessor_end_time + kMaxDelayAcrossTakeover) {

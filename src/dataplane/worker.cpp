@@ -128,7 +128,9 @@ void Worker::apply_command(const SetRole& command) {
   const bool stays_active = context_.role.epoch == active_epoch_ && command.is_active;
   const bool is_takeover = command.epoch > context_.role.epoch && !command.follows_switchover && !stays_active;
   const bool skips_epoch = to_underlying(command.epoch) > to_underlying(context_.role.epoch) + 1;
-  const bool is_queue_stale = context_.role.epoch != Epoch{} && (skips_epoch || is_takeover);
+  // The previous process on this host may have been that relay.
+  const bool ends_recovery = command.is_recovery && command.is_active && command.epoch != active_epoch_;
+  const bool is_queue_stale = ends_recovery || (context_.role.epoch != Epoch{} && (skips_epoch || is_takeover));
   context_.role = command;
   transmitter_.update_templates();
   if (command.is_active) active_epoch_ = command.epoch;

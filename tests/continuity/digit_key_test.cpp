@@ -109,6 +109,22 @@ TEST_F(DigitKeyTest, NewEngineThatRepeatsTheLatestDurationDelaysNoLaterPacket) {
   EXPECT_EQ(list_digits(), "1");
 }
 
+TEST_F(DigitKeyTest, InterleavedDigitIsHeardAfterAnEqualOneWhoseEndWasDropped) {
+  advance_time(220ms);
+  take_over();
+  send_digit(second_source, kCode, 11);
+  send_audio(second_source, 2);
+  ASSERT_EQ(list_digits(), "");
+  const StreamTime start_time = context.now + 20ms;
+  for (int index = 0; index < 12; ++index) {
+    advance_time(20ms);
+    send_packet(third_source.make_event(kCode, start_time, index));
+    send_packet(third_source.make_audio(context.now));
+  }
+  EXPECT_EQ(list_digits(), "1");
+  EXPECT_EQ(count_markers(), 1);
+}
+
 TEST(DigitKey, DigitWithoutItsMarkerIsHeardAfterAnEqualOneWithoutItsEndFromAnotherSource) {
   for (int last_index = 1; last_index <= 8; ++last_index) {
     for (int first_index = 1; first_index <= last_index; ++first_index) {

@@ -220,14 +220,14 @@ TEST_F(PositionTest, SwitchoverLosesNoReorderedPacketOfAnInsertedDigit) {
   EXPECT_EQ(output.size(), 56U);
 }
 
-TEST_F(PositionTest, TakeoverWithoutAPositionSendsNoOvertakenPacketOfASourceWithAFastClock) {
-  context.reports_positions = false;
+TEST_F(PositionTest, RecoverySendsNoOvertakenPacketOfASourceWithAFastClock) {
   source.clock_rate = 16000;
   send_audio(source, 50);
   const TestPacket late_packet = source.make_audio(context.now + 20ms);
   send_audio(source, 1, 40ms);
   advance_time(15ms);
   take_over();
+  context.predecessor_clock_lead.reset();
   advance_time(5ms);
   EXPECT_EQ(send_packet(late_packet), Verdict::late_or_duplicate);
   send_audio(source, 10);

@@ -97,6 +97,17 @@ TEST_F(FencingTest, SuccessorSendsOnlyTheFramesThatArriveDuringTheSwitchover) {
   EXPECT_EQ(count_sent_media(), 2U);
 }
 
+TEST_F(FencingTest, RestartedRelayDropsTheFramesThatPrecedeItsRecovery) {
+  receive_media(1);
+  dataplane.set_lease(kEpoch, TimePoint::max());
+  SetRole role{.is_active = true, .epoch = kEpoch};
+  role.is_recovery = true;
+  submit_command(role);
+  EXPECT_EQ(count_sent_media(), 0U);
+  receive_media(2);
+  EXPECT_EQ(count_sent_media(), 2U);
+}
+
 TEST(Prefaulting, DelaysABarrierButNoTakeover) {
   RelayHarness relay(make_config(), 1);
   // Their share of the frame pool takes eight polls to prefault.
