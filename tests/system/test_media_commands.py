@@ -48,8 +48,10 @@ def connect_call(cluster: Cluster, flags: str = "") -> NgCall:
     return call
 
 
-def list_crashes(cluster: Cluster, call_id: str, relay_time_s: float, engine_time_s: float) -> Actions:
-    engine = get_call(cluster, call_id)["engine"].replace("-", ":")
+def list_crashes(cluster: Cluster, call_id: str, relay_time_s: float, engine_time_s: float,
+                 default_engine: str = "") -> Actions:
+    engine = (get_call(cluster, call_id)["engine"] or default_engine).replace("-", ":")
+    assert engine, "the call has no engine"
     return [(relay_time_s, lambda: cluster.apply_fault("kill", "active")),
             (engine_time_s, lambda: cluster.apply_fault("kill", engine))]
 
@@ -79,14 +81,16 @@ def test_playback_goes_on_through_a_reinvite_and_two_crashes(cluster: Cluster, t
         call.send_sdp("offer", "ab", FORMATS + "\r\na=sendonly")
         call.send_sdp("answer", "ab", FORMATS + "\r\na=recvonly")
 
-    actions = [(0.4, hold_call), *list_crashes(cluster, call.call_id, 1, 2), (2.8, lambda: call.send_request(play_request))]
+    actions = [(0.4, hold_call), *list_crashes(cluster, call.call_id, 1, 2),
+               (2.8, lambda: call.send_request(play_request))]
     packets = exchange_packets({holder: make_audio(4000), listener: []}, actions, linger_s=0)[listener]
     check_stream(packets)
     assert measure_gap_s(packets) < 0.5
-    subprocess.run(["ffmpeg", "-loglevel", "error", "-f", "mulaw", "-ar", "8000", "-i", "-", "-f", "s16le", tmp_path / "pcm"],
-                   input=b"".join(packet.payload for packet in packets), check=True)
+    subprocess.run(["ffmpeg", "-loglevel", "error", "-f", "mulaw", "-ar", "8000", "-i", "-", "-f", "s16le",
+                    tmp_path / "pcm"], input=b"".join(packet.payload for packet in packets), check=True)
     check_sweep(tmp_path / "pcm", min_duration_s=3)
     assert call.send_command("stop media", {"from-tag": "b"})["last-frame-pos"] > 3.9 * SAMPLE_RATE
+    assert get_call(cluster, call.call_id)["engine"] is None
     assert holder.is_heard_by(listener)
 
 
@@ -127,6 +131,7 @@ def test_each_played_digit_is_heard_once_through_two_crashes(cluster: Cluster) -
     assert decode_digits(packets, EVENTS.payload_type) == "11#55"
     check_stream(packets)
     assert packets[-1].payload_type == PCMU.payload_type
+    assert get_call(cluster, call.call_id)["engine"] is None
 
 
 def read_recorded_packets(call: Any) -> list[bytes]:
@@ -150,9 +155,9 @@ def test_no_blocked_digit_passes_through_two_crashes(cluster: Cluster, flags: st
 
     assert decode_digits(send_digits("*", []), EVENTS.payload_type) == "*"
     call.send_command("block DTMF", {"from-tag": "a"})
-    engine = (get_call(cluster, call.call_id)["engine"] or "engine-0").replace("-", ":")
-    packets = send_digits(DIGITS[:10] * 2, [(0.4, lambda: cluster.apply_fault("kill", "active")),
-                                            (1.2, lambda: cluster.apply_fault("kill", engine))])
+    engine = get_call(cluster, call.call_id)["engine"]
+    assert bool(engine) == bool(flags)
+    packets = send_digits(DIGITS[:10] * 2, list_crashes(cluster, call.call_id, 0.4, 1.2, "engine-0"))
     assert {packet.payload_type for packet in packets} == {PCMU.payload_type}
     assert packets[-1].payload == source.packets[-1].payload
     call.send_command("block media", {})
@@ -160,7 +165,7 @@ def test_no_blocked_digit_passes_through_two_crashes(cluster: Cluster, flags: st
     packets = send_digits("#", [])
     assert {packet.payload_type for packet in packets} == {EVENTS.payload_type}
     if flags:
-        cluster.apply_fault("restart", engine)
+        cluster.apply_fault("restart", engine.replace("-", ":"))
 
         def list_recorded_keys() -> set[str]:
             return {DIGITS[packet[12]] for packet in read_recorded_packets(get_call(cluster, call.call_id))
@@ -171,7 +176,8 @@ def test_no_blocked_digit_passes_through_two_crashes(cluster: Cluster, flags: st
 
 
 @pytest.mark.parametrize("engine_type", ["native", "rtpengine"])
-def test_paused_recording_has_no_packet_through_two_crashes(start_cluster: Callable[..., Cluster], engine_type: str) -> None:
+def test_paused_recording_has_no_packet_through_two_crashes(
+        start_cluster: Callable[..., Cluster], engine_type: str) -> None:
     cluster = start_cluster(NATIVE_SCENARIO if engine_type == "native" else make_rtpengine_scenario(3, 300),
                             network="xdp", has_client=True)
     call = connect_call(cluster, "record-call")
@@ -184,7 +190,8 @@ def test_paused_recording_has_no_packet_through_two_crashes(start_cluster: Calla
     source = RtpSource()
     source.add_audio(PCMU, 2000, secret_payload)
     call.send_command("pause recording", {})
-    packets = exchange_packets({sender: source.packets, listener: []}, list_crashes(cluster, call.call_id, 0.4, 1.2))[listener]
+    crashes = list_crashes(cluster, call.call_id, 0.4, 1.2)
+    packets = exchange_packets({sender: source.packets, listener: []}, crashes)[listener]
     assert packets[-1].time_s > 1.9
     call.send_command("start recording", {})
     sender.sequence_number = 2000
@@ -203,10 +210,11 @@ def run_baresip(cluster: Cluster, directory: Path) -> Iterator[None]:
     modules = "".join(f"module {name}.so\n" for name in ("g711", "aubridge", "alsa"))
     (directory / "config").write_text(
         f"sip_listen {address}:{BARESIP_PORT}\nnet_interface {address}\nrtp_ports 40000-40100\naudio_buffer 20-1000\n"
-        f"audio_source aubridge,input\naudio_alert aubridge,alert\naudio_player alsa,speaker\n"
+        "audio_source aubridge,input\naudio_alert aubridge,alert\naudio_player alsa,speaker\n"
         f"module_path /usr/lib/baresip/modules\n{modules}module_tmp account.so\nmodule_app menu.so\n")
     (directory / "accounts").write_text(f"<sip:listener@{address}>;regint=0;answermode=auto;audio_codecs=PCMU\n")
-    (directory / "alsa.conf").write_text(f'pcm.speaker {{ type file; slave.pcm {{ type null }}; file "{speaker_path}" }}')
+    (directory / "alsa.conf").write_text(
+        f'pcm.speaker {{ type file; slave.pcm {{ type null }}; file "{speaker_path}" }}')
     has_ended = threading.Event()
 
     def copy_frames() -> None:
@@ -220,7 +228,8 @@ def run_baresip(cluster: Cluster, directory: Path) -> Iterator[None]:
 
     (reader := threading.Thread(target=copy_frames)).start()
     try:
-        with run_client_process(cluster, "baresip", "env", f"ALSA_CONFIG_PATH={directory}/alsa.conf", "baresip", "-4", "-f", directory):
+        with run_client_process(cluster, "baresip", "env", f"ALSA_CONFIG_PATH={directory}/alsa.conf",
+                                "baresip", "-4", "-f", directory):
             wait_until_bound(cluster, BARESIP_PORT)
             yield
     finally:
