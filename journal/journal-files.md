@@ -61,6 +61,7 @@ The checksums stay in front of it, because a call that does not parse is fatal. 
 
 The target of 500 ms is not shown. Four runs of `scenarios/restart_all_relays.toml` had 16 to 23% of steal time, so none counts. The active's load took 459 ms before the parsing moved, and 650, 417 and 428 ms
 after that, with the direct calls' longer parsing. The worst stream resumed 0.9 s, 7.6 s, 1.5 s and 1.0 s after the restart; in those runs the lab also lost 7 to 52% of its packets outside the fault.
+A fifth, at a twentieth of the packet rate and 20% of steal time, loaded in 569 ms and had a worst gap of 2.7 s after the restart. Why the last streams trail the load is not traced.
 
 Not tried: huge pages for the table, which would change the memory use of every relay; a faster checksum, which needs another library; forwarding while the load runs, which would use rules that later entries change.
 
