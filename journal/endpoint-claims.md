@@ -46,6 +46,24 @@ A declaration that had to be made at each group, and withdrawn at each, would fa
 The group itself raises it again, and voids its claims as after a start from disk. If it returns with an intact journal, its legs send for one round trip before it learns of the declaration.
 Muting every group after each outage of 700 ms would close that, but would make each such recovery depend on the other groups.
 
+## Cost
+
+The goal was a cost per setup that does not grow from 2 to 32 groups. The number of messages does not, but the time does, by 27%, as batching declines.
+`claims_benchmark` gave these µs per call on the active, as the median of three concurrent runs on a busy machine:
+
+| Homes of the legs | 1 group | 2 | 4 | 16 | 32 |
+|---|---|---|---|---|---|
+| The call's group | 23 | | | | 33 |
+| Other groups | | 57 | 62 | 67 | 72 |
+| Any group | | 66 | 59 | 79 | 81 |
+| Other groups, an earlier single run | | 56 | 63 | 63 | 63 |
+| Any group, the same run | | 48 | 57 | 80 | 69 |
+
+So the noise is about as large as the growth. Delaying messages to fill datagrams would add to the latency of every setup, and was not tried.
+
+The first benchmark ran only the fleet's own groups in its process, and went from 40 to 63 µs. Its baseline without claims grew too, from 24 to 31 µs, because the groups shared the caches.
+It now always runs 32 groups, divided into fleets.
+
 ## Checks
 
 `models/claims.pml`, with a counterexample for each of 18 rules:
