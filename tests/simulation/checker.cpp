@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "continuity/packet_sequencer.hpp"
 #include "control/config.hpp"
 #include "engine/media_plane.hpp"
 #include "packet/rtcp.hpp"
 
 namespace pomona::simulation {
 namespace {
+
+// From the first packet of a digit until the audio after it.
+constexpr Duration kMaxDigitTime = 10 * kPtime;
 
 Tag get_tag(Bytes packet) {
   const std::optional<Tag> tag = read_tag(packet);
@@ -222,6 +226,7 @@ void Checker::record_arrival(const Tag& tag, Stream& stream, std::string_view re
   }
   stream.last_arrival = scheduler_.get_time();
   stream.last_tag = tag;
+  if (tag.digit_number != 0) stream.last_event_time = stream.last_arrival;
   if (stream.last_arrival >= stream.sender_delay_end) stream.sender_delay = {};
 }
 
@@ -247,16 +252,26 @@ void Checker::check_move_loss(const Tag& tag, const Stream& stream) const {
 Duration Checker::get_move_allowance(CallNumber call, const Stream& stream) const {
   const TimePoint now = scheduler_.get_time();
   const TimePoint end_time = calls_.at(call).move_end_time;
-  if (expectations_.has_switchover && stream.last_tag.digit_number != 0 && stream.last_arrival < end_time) {
-    return now - stream.last_arrival;
+  if (expectations_.has_switchover && stream.last_event_time < end_time &&
+      now < stream.last_event_time + kMaxDigitTime) {
+    return kMaxDigitTime;
   }
   // The rest of a digit also waits for the packet that a move has lost.
   return now < end_time ? 2 * kPtime * calls_.at(call).move_count : 0ms;
 }
 
+Duration Checker::get_wait_allowance(CallNumber call, const Stream& stream) const {
+  const bool is_in_digit = stream.last_event_time + kPtime > stream.last_arrival;
+  // A successor does not know which packets of a digit on a second SSRC are missing, so it waits for them.
+  if (expectations_.has_switchover && is_in_digit) return continuity::kWaitTimeout;
+  if (!expectations_.has_drain || !calls_.at(call).is_bridged) return 0ms;
+  // The lost packet is exactly one ptime, because no new engine sends at once. The rest of a digit waits for it.
+  return kJitter + (is_in_digit ? kPtime : 0ms);
+}
+
 void Checker::check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const {
   const Duration gap = scheduler_.get_time() - std::max(stream.get_silence_start() + kPtime, expectations_time_);
-  if (gap - get_move_allowance(call, stream) <= expectations_.max_gap) return;
+  if (gap - get_move_allowance(call, stream) - get_wait_allowance(call, stream) <= expectations_.max_gap) return;
   throw Violation(fmt::format("P3: call {} has a gap of {} ms at the {}{}", call, to_milliseconds(gap), receiver,
                               format_history(call, stream)));
 }

@@ -10,6 +10,9 @@
 
 namespace pomona::simulation {
 
+// Allows for thread wake-ups, and for a packet that waits for its anchor.
+inline constexpr Duration kJitter = 3ms;
+
 // What the present faults leave of the liveness promises. The safety promises always apply.
 struct Expectations {
   Duration max_gap = Duration::max();
@@ -17,6 +20,7 @@ struct Expectations {
   bool forbids_refusals = false;
   // A move is a change of the source, so it may then cost the rest of a digit.
   bool has_switchover = false;
+  bool has_drain = false;
 };
 
 enum class Outage : std::uint8_t { engines, voters };
@@ -89,6 +93,7 @@ class Checker {
   struct Stream {
     TimePoint last_arrival;
     Tag last_tag;
+    TimePoint last_event_time = TimePoint::min();
     // The part of the running gap that the sender has caused.
     Duration sender_delay{};
     TimePoint sender_delay_end;
@@ -138,6 +143,8 @@ class Checker {
   void check_move_loss(const Tag& tag, const Stream& stream) const;
   // Returns the time for which a move of `call` may have interrupted `stream`.
   Duration get_move_allowance(CallNumber call, const Stream& stream) const;
+  // Returns the time by which a switchover or a drain may delay the next packet beyond Expectations::max_gap.
+  Duration get_wait_allowance(CallNumber call, const Stream& stream) const;
   void check_gap(CallNumber call, const Stream& stream, std::string_view receiver) const;
   std::string format_history(CallNumber call, const Stream& stream) const;
 

@@ -158,7 +158,7 @@ void Episode::switch_over() {
 }
 
 void Episode::drain_engine() {
-  expect_service(kPtime, /*forbids_refusals=*/true);
+  cluster_.environment.checker.set_expectations({.max_gap = kPtime, .forbids_refusals = true, .has_drain = true});
   faults_.drain_engine(group_, engine_index_, duration_);
 }
 

@@ -7,8 +7,6 @@ namespace pomona::simulation {
 namespace {
 
 constexpr int kEpisodeCount = 4;
-// Allows for thread wake-ups, and for a packet that waits for its anchor.
-constexpr Duration kJitter = 3ms;
 constexpr Duration kRecoveryTimeout = 5s;
 // No promise covers a request that is retried for longer.
 constexpr Duration kMaxRequestAge = 32s;
