@@ -262,7 +262,7 @@ Duration Checker::get_move_allowance(CallNumber call, const Stream& stream) cons
 
 Duration Checker::get_wait_allowance(CallNumber call, const Stream& stream) const {
   const bool is_in_digit = stream.last_event_time + kPtime > stream.last_arrival;
-  // A successor does not know which packets of a digit on a second SSRC are missing, so it waits for them.
+  // A successor does not know which packets of an inserted digit are missing. Any digit may be inserted.
   if (expectations_.has_switchover && is_in_digit) return continuity::kWaitTimeout;
   if (!expectations_.has_drain || !calls_.at(call).is_bridged) return 0ms;
   // The lost packet is exactly one ptime, because no new engine sends at once. The rest of a digit waits for it.
