@@ -64,3 +64,30 @@ Of 4,000 seeds before the journals, four failed, two of them in the merge. 1,500
 
 The third fix first committed the timestamp of any waiting digit. One whose start was lost then ended up behind the reordered audio that preceded it, in 1 of 500 seeds.
 It now applies only to a digit that the stream has reached. 2,000 seeds with only switchovers then failed twice.
+
+## What the seeds found with journals
+
+| Commit | Draws | Seeds, about | Failed |
+|---|---|---|---|
+| `816c7f3` | Journals | 1,900 | 4, all in the tracker |
+| `b43185f` | Shutdowns too | 3,500 | 7 |
+| `2d915fb` | Claims too | 1,400 | 0 |
+| `6743885` | Direct calls too | 4,700 | 19 |
+
+No seed lost a call that the rule above protects.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A deleted call is listed | An active with a full tmpfs refused a setup without logging that, so a copy of the offer succeeded on its successor | The refusal is logged |
+| Epoch 1 is used twice | A voter with a torn vote founded a group while its journal was loading | It does not serve in an epoch that a journal has |
+| Requests are refused after the media link has returned | The guard had missed the announcements, and the next was up to 1 s away | A link that returns causes an announcement |
+| A retransmitted offer gets a plain error | It found its original's tentative call, and was refused as an update | It reads the call again, and is refused as a setup |
+| Old audio follows new audio | A successor or a restarted relay played frames that it had held since before its predecessor's last packet. A sender's wrong clock made them look like a restart | It drops them when the switchover begins, or the recovery ends |
+| An interleaved digit is lost after an outage | Its start waited as a possible late part of a dropped digit, and its own audio overtook it | It does not wait for an ended digit that this relay has not sent |
+| A stale leg sends after a start from disk | A re-INVITE confirmed a leg whose claim was pending | It stays mute |
+| A gap exceeds its bound by under 1 ms | The checker allowed a bridged call's drain no jitter, and a successor no wait within a digit | The bounds name those |
+
+Direct calls exposed the old audio because their senders go on during an outage, and keep their SSRC across a change of the pin. I first dropped the first 45 ms of every stream that the relay times, at
+each takeover. That cost such a stream two packets per crash and was not needed: a delayed packet goes to the previous active's host, so only a restart on that host receives it.
+
+A run with free lists instead of jemalloc crashed in 17 of 2,000 seeds. They were not thread-safe, and a journal had meanwhile begun to load on several threads.
