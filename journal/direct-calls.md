@@ -27,6 +27,26 @@ A ring of fixed-size frames for each pair of workers would need memory in propor
 
 A direct packet therefore costs the workers about as much as the two hops of an engine call. The lab's planner first assumed half of that, and gave 12 M packets/s four workers. They delivered 1.4 M.
 
+## Cost in the kernel
+
+A prototype kept the peer's outbound state in the entry of the receiving leg, and cost as much as one tunnel pass. That would give one `Stream` two owners, since the peer's worker may be another one.
+The program therefore locks both entries, and the second one is a further cache miss.
+
+`xdp_benchmark` with 120,000 legs in consecutive slots, at 400,000 packets/s. The figures are the median softirq time per packet in ns, and the variants alternated. All other cores were busy, and the host took up to 30% of the CPU time,
+which made the mean useless and led to the median. Runs that lost over 1,000 packets are left out. A direct call has half the packets of one through an engine.
+
+| Variant | Direct | Through an engine | Decision |
+|---|---|---|---|
+| Both entries, one after the other | 704 / 697 / 666 / 649 | 505 / 500 / 508 / 498 / 476 | |
+| Load `peer_slot` before the payload's checksum | 688, against 685 | | No gain: the second miss still follows the first |
+| Always load the entry of `slot ^ 1` | 565, against 685 | 528 / 506 / 521, against 498 / 466 / 492 | Rejected: one call with one leg changes the parity of all later ones |
+| A table of one-byte offsets, written each time a leg is lent | 626 / 649 / 582 | 520 / 524 / 530 | It added 15 to 50 ns in the worker |
+| **The same, written only when the peer changes** | 601 / 623 | 512 / 515 | 10% less for direct calls, and 3% more for the others |
+
+With the worker's 78 ns, the one undisturbed run of the last variant gave 1.43 M packets/s per core, or 14,300 calls. Through an engine it gave 1.53 M, or 7,600 calls.
+
+Under steal time, direct runs lost packets more often than the others. A packet stays in the kernel only if both of its legs are there, which probably slows the recovery from a stall. I did not confirm that.
+
 ## Defects that the simulation found
 
 | Defect | Seeds | Fix |
