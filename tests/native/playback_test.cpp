@@ -83,6 +83,7 @@ class PlaybackTest : public SessionRig {
 
   std::vector<Buffer> list_datagrams() const {
     std::vector<Buffer> datagrams;
+    datagrams.reserve(output.packets.size());
     for (const auto& [header, bytes] : output.packets) datagrams.push_back(bytes);
     return datagrams;
   }

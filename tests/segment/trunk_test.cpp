@@ -30,6 +30,7 @@ class TrunkTest : public testing::Test {
     ports.at(segment)->inject_frame(build_host_frame({destination, make_mac_address(source)}));
     trunk->forward_frames();
     std::vector<std::size_t> counts;
+    counts.reserve(ports.size());
     for (port::MemoryPort* port : ports) counts.push_back(port->take_transmitted_frames().size());
     return counts;
   }

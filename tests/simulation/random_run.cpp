@@ -158,7 +158,7 @@ class RandomRun {
   }
 
   // Returns the handler for the response to a request, sent now, that needs `cost` units on an engine.
-  ResponseHandler make_admission_check(std::size_t group, std::string subject, std::uint32_t cost,
+  ResponseHandler make_admission_check(std::size_t group, const std::string& subject, std::uint32_t cost,
                                        bool is_emergency = false) {
     const bool must_succeed = (!is_capacity_short_ || cost == 0) && checker_.get_expectations().forbids_refusals;
     return [=, this, start_time = scheduler_.get_time()](const control::Response& response) {
