@@ -69,10 +69,10 @@ It now applies only to a digit that the stream has reached. 2,000 seeds with onl
 
 | Commit | Draws | Seeds, about | Failed |
 |---|---|---|---|
-| `816c7f3` | Journals | 1,900 | 4, all in the tracker |
-| `b43185f` | Shutdowns too | 3,500 | 7 |
-| `2d915fb` | Claims too | 1,400 | 0 |
-| `6743885` | Direct calls too | 4,700 | 19 |
+| `2bc3ee2` | Journals | 1,900 | 4, all in the tracker |
+| `16b182a` | Shutdowns too | 3,500 | 7 |
+| `0799aa5` | Claims too | 1,400 | 0 |
+| `56b0a28` | Direct calls too | 4,700 | 19 |
 
 No seed lost a call that the rule above protects.
 
