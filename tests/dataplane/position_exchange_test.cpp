@@ -51,6 +51,8 @@ class PositionExchangeTest : public testing::Test {
     standby.dataplane.set_lease(kEpoch, now + 1h);
     standby.dataplane.submit_command(
         SetRole{.is_active = true, .epoch = kEpoch, .is_recovery = is_recovery, .election_time = election_time});
+    // The end of a recovery discards the frames that are queued by then.
+    if (is_recovery) poll_relay(standby, active);
     steps_.clear();
     send_audio(standby, make_rtp(0, Ssrc{10}));
   }
