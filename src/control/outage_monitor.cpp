@@ -46,7 +46,8 @@ void OutageMonitor::suspend_legs(bool includes_silent_legs) {
     const bool is_sending = leg.direction == proto::SENDRECV || leg.direction == proto::SENDONLY;
     // Its teardown may have gone to the other group.
     const bool is_foreign = is_unprotected_address(config_, table, leg.remote.address);
-    if (leg.holds_endpoint() && !leg.is_unconfirmed && (includes_silent_legs || is_sending || is_foreign)) {
+    // A detached leg counts too, because the revert of a tentative change attaches it again.
+    if (leg.remote.is_specified() && !leg.is_unconfirmed && (includes_silent_legs || is_sending || is_foreign)) {
       state_.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(slot); });
     }
   }

@@ -442,6 +442,15 @@ TEST_F(RecoveryTest, EveryLegWaitsForItsSourceAfterAStartFromDisk) {
   expect_reconciled_engines();
 }
 
+// The revert of a tentative setup may attach it again.
+TEST_F(RecoveryTest, DetachedLegWaitsForItsSourceAfterAStartFromDisk) {
+  create_call(describe_call("newer", kInitialPorts.at("a")), 0);
+  sync_disk_copies();
+  lose_power();
+  EXPECT_TRUE(get_rule("a").legs[0].is_detached);
+  EXPECT_TRUE(get_rule("a").legs[0].is_unconfirmed);
+}
+
 TEST_F(RecoveryTest, UpdateWithTheVersionOfALostOneReachesItsEngine) {
   sync_disk_copies();
   for (replication::MemoryJournalStorage& journal : journals) journal.syncs_on_request = false;
