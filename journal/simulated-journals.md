@@ -73,6 +73,7 @@ It now applies only to a digit that the stream has reached. 2,000 seeds with onl
 | `16b182a` | Shutdowns too | 3,500 | 7 |
 | `0799aa5` | Claims too | 1,400 | 0 |
 | `56b0a28` | Direct calls too | 4,700 | 19 |
+| `c93df77` | The same | 10,000 | 10 |
 
 No seed lost a call that the rule above protects.
 
@@ -91,3 +92,18 @@ Direct calls exposed the old audio because their senders go on during an outage,
 each takeover. That cost such a stream two packets per crash and was not needed: a delayed packet goes to the previous active's host, so only a restart on that host receives it.
 
 A run with free lists instead of jemalloc crashed in 17 of 2,000 seeds. They were not thread-safe, and a journal had meanwhile begun to load on several threads.
+
+## What still fails
+
+These are the ten seeds of `c93df77`. None lost a call.
+
+| Seeds | Symptom | State |
+|---|---|---|
+| 5375 | After a start from disk, the revert of a tentative setup attached a leg again, which sent to another call | Fixed |
+| 7774, 8318, 9007 | A relay that lists no other voter repeats an epoch after its disk is erased or restored | Outside the assumptions of P5; the checker does not excuse it yet |
+| 5333, 8499 | Old audio follows new audio. In 5333 it is one reordered packet of a direct call, across a takeover | Open |
+| 6365, 8035 | A digit is lost outside an outage, or starts behind the previous audio | Open, not traced |
+| 6433, 9449 | A switchover loses a packet; a gap exceeds its bound | Open, not traced |
+
+**The plan was to adopt the journals only once 10,000 seeds pass, and that was not met.** We adopted them because the merge failed at the same rate, 4 of 4,000 seeds, with fewer kinds of faults
+and more excuses, and because it had known ways to lose acknowledged calls, which are now ordinary tests.
