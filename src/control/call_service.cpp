@@ -232,6 +232,8 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
     const rules::Leg& leg = rule.legs[index];
     const rules::LegDescription& description = call.legs[index];
     apply_endpoint_claim(table_, rule, leg, description, request.claims[index], *state.mutable_legs(index));
+    // Unlike a request, a revert does not show that the call still has the endpoint.
+    if (undo != nullptr) state.mutable_legs(index)->set_is_unconfirmed(leg.is_unconfirmed);
     releases_endpoint |=
         leg.holds_endpoint() && (description.remote != leg.remote || description.remote_rtcp != leg.remote_rtcp);
   }

@@ -44,6 +44,18 @@ TEST_F(RefusalTest, FullDiskRefusesOnlyTheStartOfARecording) {
   EXPECT_EQ(update_call(describe_recording("a", 1000)), Outcome::engine_refused);
 }
 
+TEST_F(RefusalTest, RevertAfterAStartFromDiskLeavesItsLegWaitingForTheSource) {
+  set_deciding(true);
+  submit_request(UpdateCall{describe_recording("a", 3000), get_rule("a").version});
+  advance_time(20ms);
+  for (replication::MemoryJournalStorage& journal : journals) journal.sync_disk_copy();
+  lose_power();
+  set_deciding(false);
+  advance_time(10s);
+  EXPECT_EQ(get_leg("a").remote.port, 1000);
+  EXPECT_TRUE(get_leg("a").awaits_source);
+}
+
 TEST_F(RefusalTest, FailedCallAcceptsAChangeThatDoesNotConcernItsEngine) {
   set_engine_error(std::nullopt);
   create_call(describe_recording("b", 2000), 0);
