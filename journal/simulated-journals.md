@@ -99,11 +99,11 @@ These are the ten seeds of `c93df77`. None lost a call.
 
 | Seeds | Symptom | State |
 |---|---|---|
-| 5375 | After a start from disk, the revert of a tentative setup attached a leg again, which sent to another call | Fixed |
+| 5375 | After a start from disk, the revert of a tentative setup attached a leg again, which sent to another call | Fixed, as is the same for a reverted update |
 | 7774, 8318, 9007 | A relay that lists no other voter repeats an epoch after its disk is erased or restored | Outside the assumptions of P5; the checker does not excuse it yet |
-| 5333, 8499 | Old audio follows new audio. In 5333 it is one reordered packet of a direct call, across a takeover | Open |
-| 6365, 8035 | A digit is lost outside an outage, or starts behind the previous audio | Open, not traced |
-| 6433, 9449 | A switchover loses a packet; a gap exceeds its bound | Open, not traced |
+| 5333, 8035, 8499 | One packet of a bridged call is sent late or twice across a takeover or switchover, so old audio or a digit follows newer audio | Open |
+| 6365, 6433 | A digit is lost just after a takeover; a switchover loses one packet | Open, not traced |
+| 9449 | An interleaved digit of a bridged call waits 10 ms when its anchor changes | Open |
 
 **The plan was to adopt the journals only once 10,000 seeds pass, and that was not met.** We adopted them because the merge failed at the same rate, 4 of 4,000 seeds, with fewer kinds of faults
 and more excuses, and because it had known ways to lose acknowledged calls, which are now ordinary tests.
