@@ -1,8 +1,8 @@
 # Each function takes a target name followed by the libraries to link.
 
-# Builds a static library from the .cpp files of the current directory, except main.cpp.
+# Builds a static library from the .cpp files below the current directory, except main.cpp.
 function(pomona_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   set(scope PUBLIC)
   if(sources)

@@ -41,19 +41,25 @@ MUTATIONS = [
     ),
     Mutation(
         "without the engines' receipts",
-        [Edit("src/control/acceptance_wait.cpp", "awaits_receipt(pin_, revision_)", "awaits_receipt({}, revision_)")],
+        [
+            Edit(
+                "src/control/calls/acceptance_wait.cpp",
+                "awaits_receipt(pin_, revision_)",
+                "awaits_receipt({}, revision_)",
+            )
+        ],
         "AcknowledgmentTest.UpdateWaitsForItsOwnEngineOnly",
         "is_answered",
     ),
     Mutation(
         "without the wait for a source packet after a start from disk",
-        [Edit("src/control/outage_monitor.cpp", "if (has_lost_changes)", "if (has_lost_changes && false)")],
+        [Edit("src/control/endpoints/outage_monitor.cpp", "if (has_lost_changes)", "if (has_lost_changes && false)")],
         "RecoveryTest.EveryLegWaitsForItsSourceAfterAStartFromDisk",
         "awaits_source",
     ),
     Mutation(
         "with forwarding before that wait is committed",
-        [Edit("src/control/outage_monitor.cpp", "!= first_revision)", "< first_revision)")],
+        [Edit("src/control/endpoints/outage_monitor.cpp", "!= first_revision)", "< first_revision)")],
         "RecoveryTest.EveryLegWaitsForItsSourceAfterAStartFromDisk",
         "awaits_source",
     ),

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "common/prefetch.hpp"
-#include "control/candidate_arbiter.hpp"
+#include "control/endpoints/candidate_arbiter.hpp"
 
 namespace pomona::control {
 namespace {

@@ -4,14 +4,14 @@
 #include <deque>
 #include <optional>
 
-#include "control/acceptance_queue.hpp"
-#include "control/anchor_queue.hpp"
-#include "control/call_service.hpp"
-#include "control/engine_outbox.hpp"
-#include "control/engine_supervisor.hpp"
-#include "control/outage_monitor.hpp"
-#include "control/repin_window.hpp"
-#include "control/tentative_changes.hpp"
+#include "control/calls/acceptance_queue.hpp"
+#include "control/calls/call_service.hpp"
+#include "control/endpoints/outage_monitor.hpp"
+#include "control/engines/anchor_queue.hpp"
+#include "control/engines/engine_outbox.hpp"
+#include "control/engines/engine_supervisor.hpp"
+#include "control/engines/repin_window.hpp"
+#include "control/table/tentative_changes.hpp"
 #include "replication/replica.hpp"
 
 namespace pomona::control {

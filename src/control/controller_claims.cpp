@@ -1,6 +1,6 @@
 // The part of Controller that concerns the other groups of a fleet, and the candidates that may need their claims.
-#include "control/candidate_arbiter.hpp"
 #include "control/controller.hpp"
+#include "control/endpoints/candidate_arbiter.hpp"
 
 namespace pomona::control {
 

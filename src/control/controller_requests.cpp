@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "control/controller.hpp"
-#include "control/prefetch.hpp"
+#include "control/table/prefetch.hpp"
 
 namespace pomona::control {
 namespace {

@@ -1,6 +1,6 @@
 #include "relay/control_iteration.hpp"
 
-#include "control/prefetch.hpp"
+#include "control/table/prefetch.hpp"
 #include "relay/coordinator_inputs.hpp"
 #include "relay/event_log.hpp"
 

@@ -4,9 +4,9 @@
 
 #include "api/backend.hpp"
 #include "api/call_record.hpp"
-#include "control/call_service.hpp"
-#include "control/candidate_arbiter.hpp"
-#include "control/media_controls.hpp"
+#include "control/calls/call_service.hpp"
+#include "control/calls/media_controls.hpp"
+#include "control/endpoints/candidate_arbiter.hpp"
 #include "tests/records/example_call.hpp"
 #include "tests/support/engine_registration.hpp"
 

@@ -1,4 +1,4 @@
-#include "control/engine_outbox.hpp"
+#include "control/engines/engine_outbox.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 // A large re-pin, and the calls that overtake it.
-#include "control/anchor_queue.hpp"
-#include "control/repin_window.hpp"
+#include "control/engines/anchor_queue.hpp"
+#include "control/engines/repin_window.hpp"
 #include "tests/control/cluster_fixture.hpp"
 #include "tests/control/discarded_effects.hpp"
 #include "tests/support/engine_registration.hpp"

@@ -1,4 +1,4 @@
-#include "control/replicated_table.hpp"
+#include "control/table/replicated_table.hpp"
 
 #include <gtest/gtest.h>
 

@@ -22,6 +22,10 @@ def list_sources(directory):
     return paths
 
 
+def get_module(relative_path):
+    return str(Path(*relative_path.parts[:2]))
+
+
 def read_module_order():
     """Returns the directories in the first column of the layout table, from the top."""
     section = (ROOT / "docs/architecture.md").read_text().split("## Source layout")[1]
@@ -38,7 +42,7 @@ def list_includes():
 
 
 def test_layout_lists_each_module_once():
-    modules = {str(path.parent.relative_to(ROOT)) for path in list_sources("src") + list_sources("lab")}
+    modules = {get_module(path.relative_to(ROOT)) for path in list_sources("src") + list_sources("lab")}
     assert sorted(read_module_order()) == sorted(modules)
 
 
@@ -47,7 +51,7 @@ def test_includes_point_downward():
     assert [
         f"{source} includes {header}"
         for source, header in list_includes()
-        if order.index(str(header.parent)) < order.index(str(source.parent))
+        if order.index(get_module(header)) < order.index(get_module(source))
     ] == []
 
 
@@ -55,7 +59,7 @@ def test_only_the_relay_uses_the_controller():
     headers = {
         str(header)
         for source, header in list_includes()
-        if header.parent == Path("src/control") and str(source.parent) not in ("src/control", "src/relay")
+        if get_module(header) == "src/control" and get_module(source) not in ("src/control", "src/relay")
     }
     assert headers - CONTROL_INTERFACE == set()
 

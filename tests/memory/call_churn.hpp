@@ -4,7 +4,7 @@
 #include <random>
 
 #include "control/controller.hpp"
-#include "control/prefetch.hpp"
+#include "control/table/prefetch.hpp"
 #include "tests/support/engine_registration.hpp"
 
 namespace pomona::test {

@@ -1,6 +1,6 @@
 // Playbacks and digits in a bridge, with the active's part of the exchange.
 #include "common/media_controls.hpp"
-#include "control/playback_progress.hpp"
+#include "control/calls/playback_progress.hpp"
 #include "engine/playback_report.hpp"
 #include "tests/native/session_rig.hpp"
 

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "control/table/replicated_table.hpp"
+#include "proto/engine.pb.h"
+
+namespace pomona::control {
+
+// A rule keeps the first parts of its recording, up to these limits.
+inline constexpr std::size_t kMaxRecordingPartCount = 256;
+inline constexpr std::size_t kMaxRecordingPathSize = 512;
+
+// Appends the files of `report` that its call does not list yet. Ignores a report of an earlier pin.
+void store_recording_parts(const proto::RecordingReport& report, const Config& config, ReplicatedTable& state);
+
+}  // namespace pomona::control

@@ -1,0 +1,114 @@
+#include "control/calls/response_queue.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pomona::control {
+
+void ResponseQueue::add_drain(std::vector<Endpoint> endpoints, std::vector<PendingResponse> responses) {
+  if (endpoints.empty() && responses.empty()) return;
+  draining_response_count_ += responses.size();
+  drains_.push_back({.barrier = last_barrier_ + 1,
+                     .creation_time = last_poll_time_,
+                     .endpoints = std::move(endpoints),
+                     .responses = std::move(responses)});
+}
+
+std::uint64_t ResponseQueue::add_empty_drain() {
+  drains_.push_back({.barrier = last_barrier_ + 1, .creation_time = last_poll_time_});
+  return finished_drain_count_ + drains_.size();
+}
+
+void ResponseQueue::add_response(PendingResponse pending) {
+  // A response without a call or a drain assigns no endpoint, and confirms the release of none, so it needs no fence.
+  // And while no engine answers, the hold does not end.
+  if (!is_holding_ || pending.response.calls.empty()) return send_response(std::move(pending));
+  held_responses_.push_back(std::move(pending));
+}
+
+std::uint64_t ResponseQueue::send_barrier(bool is_urgent) {
+  effects_.send_to_dataplane(dataplane::Barrier{++last_barrier_, is_urgent});
+  return last_barrier_;
+}
+
+void ResponseQueue::send_due_barrier() {
+  if (!drains_.empty() && drains_.back().barrier > last_barrier_) send_barrier(/*is_urgent=*/false);
+}
+
+void ResponseQueue::handle_barrier(std::uint64_t sequence_number, TimePoint now) {
+  while (started_drain_count_ < drains_.size() && drains_[started_drain_count_].barrier <= sequence_number) {
+    start_drain_interval(drains_[started_drain_count_++], now);
+  }
+}
+
+void ResponseQueue::start_drain_interval(Drain& drain, TimePoint now) {
+  drain.deadline = now + std::max(config_.drain_interval, path_delays_.estimate_transit_time(drain.endpoints, now));
+}
+
+void ResponseQueue::handle_statistics(const dataplane::LegStatisticsReply& reply) {
+  const auto entry = responses_without_statistics_.find(RequestId{reply.query_id});
+  if (entry == responses_without_statistics_.end()) return;
+  auto& legs = entry->second.calls.front().legs;
+  for (LegRecord& leg : legs) {
+    if (config_.virtual_endpoints.find_slot(leg.local) == reply.slot) leg.statistics = reply.statistics;
+  }
+  if (std::ranges::all_of(legs, [](const LegRecord& leg) { return leg.statistics.has_value(); })) {
+    effects_.send_response(entry->first, std::move(entry->second));
+    responses_without_statistics_.erase(entry);
+  }
+}
+
+TimePoint ResponseQueue::get_last_delay_time(TimePoint now) const {
+  constexpr Duration kMaxBarrierDuration = 1s;
+  const bool has_late_drain =
+      !drains_.empty() && now > drains_.front().creation_time + kMaxBarrierDuration + config_.drain_interval;
+  return has_late_drain || !held_responses_.empty() ? now : last_delay_time_;
+}
+
+void ResponseQueue::send_drained_responses(TimePoint now) {
+  last_poll_time_ = now;
+  last_delay_time_ = get_last_delay_time(now);
+  while (!is_holding_ && !drains_.empty() && drains_.front().deadline <= now) {
+    Drain& drain = drains_.front();
+    for (const Endpoint remote : drain.endpoints) drain_counts_.prefetch_value(remote);
+    for (const Endpoint remote : drain.endpoints) drain_counts_.set_value(remote, drain_counts_.get_value(remote) - 1);
+    draining_response_count_ -= drain.responses.size();
+    for (PendingResponse& pending : drain.responses) send_response(std::move(pending));
+    drains_.pop_front();
+    --started_drain_count_;
+    ++finished_drain_count_;
+  }
+}
+
+void ResponseQueue::resume_responses(TimePoint now) {
+  if (!std::exchange(is_holding_, false)) return;
+  last_delay_time_ = get_last_delay_time(now);
+  for (std::size_t index = 0; index < started_drain_count_; ++index) start_drain_interval(drains_[index], now);
+  for (PendingResponse& pending : std::exchange(held_responses_, {})) send_response(std::move(pending));
+}
+
+void ResponseQueue::refuse_held_responses(const Response& response) {
+  for (const PendingResponse& pending : std::exchange(held_responses_, {}))
+    effects_.send_response(pending.request, response);
+}
+
+void ResponseQueue::replace_held_responses(const Response& response) {
+  if (!std::exchange(is_holding_, false)) return;
+  refuse_held_responses(response);
+  draining_response_count_ = 0;
+  for (Drain& drain : drains_) {
+    for (const PendingResponse& pending : std::exchange(drain.responses, {}))
+      effects_.send_response(pending.request, response);
+  }
+}
+
+void ResponseQueue::send_response(PendingResponse pending) {
+  if (!pending.includes_statistics) return effects_.send_response(pending.request, std::move(pending.response));
+  for (const LegRecord& leg : pending.response.calls.front().legs) {
+    effects_.send_to_dataplane(
+        dataplane::QueryLegStatistics{to_underlying(pending.request), *config_.virtual_endpoints.find_slot(leg.local)});
+  }
+  responses_without_statistics_.emplace(pending.request, std::move(pending.response));
+}
+
+}  // namespace pomona::control

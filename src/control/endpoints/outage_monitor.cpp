@@ -1,0 +1,56 @@
+#include "control/endpoints/outage_monitor.hpp"
+
+#include "control/endpoints/claim_service.hpp"
+
+namespace pomona::control {
+namespace {
+
+// While there are calls, the log gets an entry at least this often. So its last entry shows when an outage began.
+constexpr GroupTime kMaxEntryInterval = 1s;
+
+}  // namespace
+
+void OutageMonitor::begin_epoch(bool has_lost_changes, FeatureLevel feature_level) {
+  const rules::Revision first_revision = state_.get_table().get_revision();
+  const GroupTime entry_time = state_.get_table().get_entry_time();
+  // An active of an earlier release appends nothing while it is idle.
+  service_time_ = feature_level >= FeatureLevel::release_0_3 && entry_time > 0s ? entry_time : state_.get_time();
+  if (has_lost_changes) suspend_legs(/*includes_silent_legs=*/true);
+  check_outage_duration();
+  if (state_.get_table().get_revision() != first_revision) activation_revision_ = state_.get_table().get_revision();
+}
+
+void OutageMonitor::finish_round(bool has_lease) {
+  check_outage_duration();
+  if (!has_lease) return;
+  service_time_ = state_.get_time();
+  const rules::RuleTable& table = state_.get_table();
+  if (table.get_call_count() > 0 && service_time_ >= table.get_entry_time() + kMaxEntryInterval) {
+    state_.advance_revision();
+  }
+}
+
+// A teardown that is lost in a shorter outage leaves its call no longer than any other lost teardown does.
+void OutageMonitor::check_outage_duration() {
+  if (state_.get_time() - service_time_ > config_.idle_timeout) suspend_legs(/*includes_silent_legs=*/false);
+}
+
+// One entry holds all the commands, so that a successor has all of them or none.
+void OutageMonitor::suspend_legs(bool includes_silent_legs) {
+  service_time_ = state_.get_time();
+  const rules::RuleTable& table = state_.get_table();
+  for (std::uint32_t slot = 0; slot < table.get_slots().first_unused_slot; ++slot) {
+    const rules::Rule* rule = table.find_rule(LegSlot{slot});
+    if (rule == nullptr) continue;
+    const rules::Leg& leg = rule->get_leg(LegSlot{slot});
+    const bool is_sending = leg.direction == proto::SENDRECV || leg.direction == proto::SENDONLY;
+    // Its teardown may have gone to the other group.
+    const bool is_foreign = is_unprotected_address(config_, table, leg.remote.address);
+    // A detached leg counts too, because the revert of a tentative change attaches it again.
+    if (leg.remote.is_specified() && !leg.is_unconfirmed && (includes_silent_legs || is_sending || is_foreign)) {
+      state_.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(slot); });
+    }
+  }
+}
+
+}  // namespace pomona::control

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "control/table/replicated_table.hpp"
+
+namespace pomona::control {
+
+// On the active, for one epoch: makes legs wait for a packet from their SBC if the table may have missed teardowns, and
+// the SBC may have given their endpoints to other calls (docs/recovery.md).
+class OutageMonitor {
+ public:
+  OutageMonitor(const Config& config, ReplicatedTable& state) : config_(config), state_(state) {}
+
+  // Call it once, before finish_round. With `has_lost_changes`, every leg waits.
+  void begin_epoch(bool has_lost_changes, FeatureLevel feature_level);
+  void finish_round(bool has_lease);
+  // Returns the revision that has to be committed before the relay may forward.
+  rules::Revision get_activation_revision() const { return activation_revision_; }
+
+ private:
+  void check_outage_duration();
+  void suspend_legs(bool includes_silent_legs);
+
+  const Config& config_;
+  ReplicatedTable& state_;
+  // When the group last answered requests, or when the legs were last suspended.
+  GroupTime service_time_{};
+  rules::Revision activation_revision_ = 0;
+};
+
+}  // namespace pomona::control

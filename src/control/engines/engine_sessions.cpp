@@ -1,0 +1,172 @@
+#include "control/engines/engine_sessions.hpp"
+
+#include <algorithm>
+
+#include "common/engine_protocol.hpp"
+#include "common/stack_message.hpp"
+
+namespace pomona::control {
+namespace {
+
+// A call that has moved has two sessions until the old engine learns of it.
+constexpr Duration kMaxMoveDelay = 32ms;
+
+Result<> validate_inventory(const proto::Inventory& inventory) {
+  const int size = inventory.pin_tokens_size();
+  if (inventory.call_keys_size() == size && inventory.versions_size() == size) return {};
+  return make_error("inventory has {} pin_tokens, {} call_keys and {} versions", size, inventory.call_keys_size(),
+                    inventory.versions_size());
+}
+
+// Returns the rule of entry `index`, if it exists, and starts to load those of later entries.
+const rules::Rule* find_listed_rule(const rules::RuleTable& table, const proto::Inventory& inventory, int index) {
+  const auto get_slot = [&](int distance) {
+    const rules::CallKey key{inventory.call_keys(std::min(index + distance, inventory.call_keys_size() - 1))};
+    return LegSlot{to_underlying(get_first_slot(key)) % table.get_slots().slot_count};
+  };
+  table.prefetch_slot(get_slot(2 * kPrefetchDistance));
+  table.prefetch_rule(get_slot(kPrefetchDistance));
+  return table.find_rule(rules::CallKey{inventory.call_keys(index)});
+}
+
+void encode_session(const rules::Rule& rule, GroupTime now, proto::Session& session) {
+  session.set_pin_token(to_underlying(rule.pin.token));
+  session.mutable_call()->assign(rule.call.get_bytes());
+  for (const rules::Leg& leg : rule.legs) session.add_leg_slots(to_underlying(leg.slot));
+  session.set_elapsed_us(std::max(now - rule.service_start_time, GroupTime{}).count());
+  session.set_version(rule.version);
+  session.set_inventory_version(rule.version);
+  session.set_call_key(to_underlying(rule.get_key()));
+}
+
+}  // namespace
+
+void EngineSessions::encode_changes() {
+  std::vector<SessionChange>& changes = state_.get_transaction().session_changes;
+  const auto prefetch_rule = [&](const SessionChange& change) {
+    if (change.type == SessionChange::Type::update) table_.prefetch_rule(get_first_slot(change.call_key));
+  };
+  process_with_prefetch(std::span(changes), prefetch_rule, [&](const SessionChange& change) { add_change(change); });
+  changes.clear();
+  for (const auto& [engine, batch] : batches_) send_batch(table_.get_engine(engine).record.incarnation(), batch);
+  batches_.clear();
+}
+
+void EngineSessions::add_change(const SessionChange& change) {
+  if (change.type != SessionChange::Type::update) {
+    Batch& batch = batches_[change.pin.engine];
+    batch.ended_pin_tokens.push_back(change.pin.token);
+    batch.has_move |= change.type == SessionChange::Type::move;
+    return;
+  }
+  const rules::Rule* rule = table_.find_rule(change.call_key);
+  // A later change of the same entry has then replaced this one.
+  if (rule == nullptr || rule->pin != change.pin) return;
+  Batch& batch = batches_[change.pin.engine];
+  batch.sessions.push_back(rule);
+  batch.needs_receipt = true;
+}
+
+void EngineSessions::send_batch(std::uint64_t incarnation, const Batch& batch) {
+  if (batch.needs_receipt) links_.request_inventory(incarnation);
+  // Otherwise the reconciliation sends the changes. Before it, a new session could exceed the engine's capacity.
+  const std::optional<ConnectionId> connection = links_.find_reconciled_connection(incarnation);
+  if (!connection) return;
+  if (batch.needs_receipt) links_.expect_receipt(*connection);
+  for (std::string& payload : encode_batch(batch)) {
+    state_.get_transaction().engine_messages.push_back({*connection, std::move(payload), get_max_delay(batch)});
+  }
+}
+
+// Concatenated messages parse as one, so a single Session object serves all the entries.
+std::vector<std::string> EngineSessions::encode_batch(const Batch& batch) const {
+  const std::string header = links_.create_message().SerializeAsString();
+  std::vector<std::string> payloads{header};
+  StackMessage<proto::RelayMessage> message;
+  proto::SessionBatch& fields = *message->mutable_session_batch();
+  const auto append_fields = [&] {
+    message->AppendToString(&payloads.back());
+    fields.Clear();
+  };
+
+  for (const PinToken token : batch.ended_pin_tokens) fields.add_ended_pin_tokens(to_underlying(token));
+  const auto prefetch_rule = [](const rules::Rule* rule) { prefetch_bytes(rule, sizeof(rules::Rule)); };
+  process_with_prefetch(std::span(batch.sessions), prefetch_rule, [&](const rules::Rule* rule) {
+    if (payloads.back().size() >= kEngineMessagePageSize) payloads.push_back(header);
+    encode_session(*rule, state_.get_time(), *fields.add_sessions());
+    append_fields();
+  });
+  if (batch.needs_receipt) fields.set_revision(table_.get_revision());
+  append_fields();
+  return payloads;
+}
+
+Duration EngineSessions::get_max_delay(const Batch& batch) const {
+  if (batch.needs_receipt) return 0s;
+  // A session ends before its teardown is acknowledged, unless the engine is slow.
+  const Duration teardown_delay = config_.drain_interval * 9 / 10;
+  return batch.has_move ? std::min(kMaxMoveDelay, teardown_delay) : teardown_delay;
+}
+
+Result<> EngineSessions::reconcile_engine(std::uint64_t incarnation, const proto::Inventory& inventory) {
+  if (Result<> validation = validate_inventory(inventory); !validation) return validation;
+  encode_changes();
+  links_.mark_reconciled(incarnation);
+  const rules::Engine* engine = table_.find_engine(incarnation);
+  Batch batch{.needs_receipt = true};
+  // Indexed like the engine's CallSet.
+  std::vector<bool> is_current(engine != nullptr ? engine->calls.rules.size() : 0);
+  // An engine that has had no batch of this epoch can have a version of this epoch only from a change that was lost
+  // in a start from disk. It would ignore the session with that version, so the old one has to end first.
+  const bool has_had_batch = receipts_[incarnation].revision != 0;
+  const rules::Revision first_revision = rules::get_first_revision(rules::get_epoch(table_.get_revision()));
+  const auto is_lost_version = [&](const rules::Rule& rule, std::uint64_t version) {
+    return !has_had_batch && rule.revision >= first_revision && rule.version == version;
+  };
+  for (int index = 0; index < inventory.pin_tokens_size(); ++index) {
+    const rules::Rule* rule = find_listed_rule(table_, inventory, index);
+    const PinToken token{inventory.pin_tokens(index)};
+    if (engine != nullptr && rule != nullptr && rule->pin.is_set() &&
+        rule->pin == rules::Pin{engine->get_index(), token} && !is_lost_version(*rule, inventory.versions(index))) {
+      is_current[rule->call_set_index] = rule->version == inventory.versions(index);
+    } else {
+      batch.ended_pin_tokens.push_back(token);
+    }
+  }
+  for (std::size_t index = 0; index < is_current.size(); ++index) {
+    if (!is_current[index]) batch.sessions.push_back(engine->calls.rules[index]);
+  }
+  send_batch(incarnation, batch);
+
+  absl::erase_if(receipts_, [&](const auto& entry) { return table_.find_engine(entry.first) == nullptr; });
+  absl::flat_hash_set<PinToken>& pending_pin_tokens = receipts_[incarnation].pending_pin_tokens;
+  pending_pin_tokens.clear();
+  for (const std::uint64_t token : inventory.pending_pin_tokens()) pending_pin_tokens.insert(PinToken{token});
+  return {};
+}
+
+void EngineSessions::handle_receipt(std::uint64_t incarnation, const proto::Receipt& receipt) {
+  Receipts& receipts = receipts_[incarnation];
+  receipts.revision = std::max<rules::Revision>(receipts.revision, receipt.revision());
+  for (const std::uint64_t token : receipt.accepted_pin_tokens()) receipts.pending_pin_tokens.erase(PinToken{token});
+  // A batch can end a session and start it again.
+  for (const std::uint64_t token : receipt.pending_pin_tokens()) receipts.pending_pin_tokens.insert(PinToken{token});
+}
+
+bool EngineSessions::awaits_receipt(rules::Pin pin, rules::Revision revision) const {
+  if (!has_live_engine(pin)) return false;
+  const Receipts* receipts = find_receipts(pin.engine);
+  return receipts == nullptr || receipts->revision < revision;
+}
+
+bool EngineSessions::is_pending(rules::Pin pin) const {
+  const Receipts* receipts = has_live_engine(pin) ? find_receipts(pin.engine) : nullptr;
+  return receipts != nullptr && receipts->pending_pin_tokens.contains(pin.token);
+}
+
+const EngineSessions::Receipts* EngineSessions::find_receipts(EngineIndex engine) const {
+  const auto entry = receipts_.find(table_.get_engine(engine).record.incarnation());
+  return entry == receipts_.end() ? nullptr : &entry->second;
+}
+
+}  // namespace pomona::control

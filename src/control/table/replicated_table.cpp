@@ -1,0 +1,200 @@
+#include "control/table/replicated_table.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "control/calls/media_controls.hpp"
+#include "control/endpoints/candidate_arbiter.hpp"
+#include "fleet/pending_legs.hpp"
+#include "rules/direct_route.hpp"
+#include "rules/snapshot.hpp"
+
+namespace pomona::control {
+namespace {
+
+std::unique_ptr<rules::RuleTable> create_table(const Config& config) {
+  return std::make_unique<rules::RuleTable>(
+      rules::TableConfig{config.virtual_endpoints.get_slot_count(), config.port_quarantine, config.tombstone_lifetime});
+}
+
+std::chrono::seconds get_idle_timeout(const Config& config, const rules::Rule& rule) {
+  if (rule.liveness == proto::LIVENESS_UNANSWERED) return config.get_answer_timeout();
+  const bool expects_media = !rule.is_ringing && std::ranges::all_of(rule.legs, [](const rules::Leg& leg) {
+    return leg.direction == proto::SENDRECV && leg.remote.is_specified();
+  });
+  return expects_media || rule.liveness == proto::LIVENESS_MAY_HAVE_ENDED ? config.idle_timeout : config.hold_timeout;
+}
+
+std::optional<dataplane::PeerLeg> find_peer_leg(const rules::Rule& rule, int index) {
+  if (!rule.is_direct()) return std::nullopt;
+  const auto map =
+      rule.maps_payload_types ? rules::map_payload_types(rules::parse_call(rule.call), index) : std::nullopt;
+  return dataplane::PeerLeg{rule.legs[index ^ 1].slot, map.value_or(PayloadTypeMap{})};
+}
+
+}  // namespace
+
+ReplicatedTable::ReplicatedTable(const Config& config, ResponseQueue& responses)
+    : config_(config), responses_(responses), table_(create_table(config)) {
+  sbc_limiter_.set_limits(config.sbc_limits, *table_);
+}
+
+void ReplicatedTable::advance_time(GroupTime now) {
+  constexpr GroupTime kMinStallDuration = 1s;
+  constexpr GroupTime kMaxBacklogDuration = 5s;
+  if (command_count_ > 0) return;
+  // The time steps back when this relay first learns the group's clock, and when the group starts anew.
+  if (time_ - now >= kMinStallDuration) backlog_end_time_ = now;
+  if (now - time_ >= kMinStallDuration) {
+    if (time_ >= backlog_end_time_) stall_start_time_ = time_;
+    backlog_end_time_ = now + kMaxBacklogDuration;
+  }
+  table_->set_tombstone_expiry_limit(now < backlog_end_time_ ? stall_start_time_ : GroupTime::max());
+  time_ = now;
+}
+
+void ReplicatedTable::put_rule(proto::PutRule& state, const rules::CallDescription& call) {
+  fleet::mark_pending_legs(*table_, call, state);
+  table_->put_rule(state, call, time_, *this);
+  state.mutable_call()->assign(call.serialized.get_bytes());
+  append_command([&](proto::Command& command) { *command.mutable_put_rule() = std::move(state); });
+}
+
+void ReplicatedTable::add_tombstone(std::uint64_t key) {
+  execute_command([&](proto::Command& command) { command.set_add_tombstone(key); });
+}
+
+void ReplicatedTable::add_tombstone(std::uint64_t key, std::chrono::seconds lifetime) {
+  execute_command([&](proto::Command& command) {
+    proto::TimedValues& tombstones = *command.mutable_restore_tombstones();
+    tombstones.add_values(key);
+    tombstones.add_deadlines_s(std::chrono::ceil<rules::QueueDeadline>(time_ + lifetime).count());
+  });
+}
+
+void ReplicatedTable::erase_rule(const rules::Rule& rule, proto::EndCause cause) {
+  execute_command([&](proto::Command& command) {
+    command.set_erase_rule(to_underlying(rule.get_first_slot()));
+    command.set_end_cause(cause);
+  });
+}
+
+void ReplicatedTable::put_engine(const proto::EngineRecord& record) {
+  execute_command([&](proto::Command& command) { *command.mutable_put_engine() = record; });
+}
+
+void ReplicatedTable::advance_revision(rules::Revision minimum) {
+  const rules::Revision revision = std::max(table_->get_revision() + 1, minimum);
+  execute_command([&](proto::Command& command) { command.set_set_revision(revision); });
+}
+
+void ReplicatedTable::continue_group_time() {
+  const GroupTime lag = table_->get_entry_time() - time_;
+  if (lag <= 0s) return;
+  advance_time(table_->get_entry_time());
+  const GroupTime offset = table_->get_clock_offset() + lag;
+  execute_command([&](proto::Command& command) { command.mutable_set_clock_state()->set_offset_us(offset.count()); });
+}
+
+std::string ReplicatedTable::take_entry() {
+  batch_.Clear();
+  if (std::exchange(command_count_, 0) == 0) batch_.add_commands();
+  batch_.set_group_time_us(time_.count());
+  table_->set_entry_time(time_);
+  batch_.AppendToString(&entry_);
+  // The log retains a copy without spare capacity.
+  std::string entry = entry_;
+  entry_.clear();
+  return entry;
+}
+
+void ReplicatedTable::apply_entry(std::string_view payload) {
+  check_invariant(restore_chunk(payload).has_value(), "a log entry is a CommandBatch");
+}
+
+std::unique_ptr<replication::SnapshotSource> ReplicatedTable::create_snapshot() {
+  return std::make_unique<rules::Snapshot>(*table_);
+}
+
+void ReplicatedTable::reset_state() {
+  table_ = create_table(config_);
+  sbc_limiter_.clear_calls();
+  transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
+}
+
+Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
+  return decoder_.apply_payload(chunk, *table_, *this);
+}
+
+void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
+  sbc_limiter_.handle_rule_change(rule);
+  const std::chrono::seconds idle_timeout = get_idle_timeout(config_, rule);
+  for (std::uint8_t leg_index = 0; const rules::Leg& leg : rule.legs) {
+    dataplane::Command& command = transaction_.dataplane_commands.emplace_back(dataplane::SetLeg{
+        .slot = leg.slot,
+        .first_slot = rule.get_first_slot(),
+        .leg_index = leg_index,
+        .remote = leg.holds_endpoint() && !leg.is_claim_pending ? leg.remote : Endpoint{},
+        .remote_rtcp = leg.holds_rtcp_endpoint() && !leg.is_claim_pending ? leg.remote_rtcp : Endpoint{},
+        .rtcp_mux = leg.rtcp_mux,
+        .sends_rtp_to_remote = leg.direction == proto::SENDRECV || leg.direction == proto::RECVONLY,
+        .ssrc = leg.ssrc,
+        .payload_types = leg.payload_types,
+        .remote_payload_types = leg.remote_payload_types,
+        .ptime_ms = leg.ptime_ms,
+        .pin_token = rule.get_source_token(),
+        .engine = rule.pin.engine,
+        .idle_timeout_s = static_cast<std::uint32_t>(idle_timeout.count()),
+        .awaits_source = leg.is_unconfirmed,
+        .peer = find_peer_leg(rule, leg_index),
+        .filter = create_packet_filter(rule, leg_index),
+    });
+    set_candidates(rule, leg_index++, std::get<dataplane::SetLeg>(command));
+  }
+  if (previous_pin.is_set() && previous_pin != rule.pin) {
+    transaction_.session_changes.push_back({SessionChange::Type::move, previous_pin, rule.get_key()});
+    last_repin_time_ = time_;
+  }
+  if (rule.pin.is_set() && rule.revision == table_->get_revision()) {
+    transaction_.session_changes.push_back({SessionChange::Type::update, rule.pin, rule.get_key()});
+  }
+}
+
+void ReplicatedTable::handle_rule_erasure(const rules::Rule& rule) {
+  sbc_limiter_.handle_rule_erasure(rule);
+  for (const rules::Leg& leg : rule.legs) transaction_.dataplane_commands.emplace_back(dataplane::ClearLeg{leg.slot});
+  if (rule.pin.is_set())
+    transaction_.session_changes.push_back({SessionChange::Type::erasure, rule.pin, rule.get_key()});
+}
+
+void ReplicatedTable::handle_call_end(const rules::Rule& rule, proto::EndCause cause, GroupTime time) {
+  EndedCall& call =
+      transaction_.ended_calls.emplace_back(EndedCall{.call = rule.call,
+                                                      .cause = cause,
+                                                      .creation_time = rule.creation_time,
+                                                      .end_time = time,
+                                                      .creation_epoch = Epoch{rule.creation_epoch},
+                                                      .end_epoch = rules::get_epoch(table_->get_revision()),
+                                                      .engine_history = rule.engine_history,
+                                                      .recordings = rule.recordings});
+  for (const rules::Leg& leg : rule.legs) call.legs.push_back({leg.slot, leg.ssrc, leg.is_detached});
+  if (rule.pin.is_set()) call.engine_name = table_->get_engine(rule.pin.engine).record.name();
+}
+
+void ReplicatedTable::handle_mapping_change(const rules::Leg& leg) {
+  transaction_.dataplane_commands.emplace_back(dataplane::SetMapping{leg.slot, leg.mapping});
+}
+
+void ReplicatedTable::handle_endpoint_release(Endpoint remote) {
+  responses_.mark_draining(remote);
+  transaction_.released_endpoints.push_back(remote);
+}
+
+void ReplicatedTable::handle_engine_change(const proto::EngineRecord& record, const proto::EngineRecord& previous) {
+  if (record.media_address() != previous.media_address()) {
+    transaction_.dataplane_commands.emplace_back(
+        dataplane::SetEngine{static_cast<EngineIndex>(record.index()), Ipv4Address{record.media_address()}});
+  }
+}
+
+}  // namespace pomona::control

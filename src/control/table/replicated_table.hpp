@@ -1,0 +1,95 @@
+#pragma once
+
+#include <memory>
+
+#include "control/calls/response_queue.hpp"
+#include "control/calls/sbc_limiter.hpp"
+#include "rules/batch_decoder.hpp"
+#include "rules/rule_table.hpp"
+
+namespace pomona::control {
+
+// Joins the rule table to the log. Commands, whether executed on the active or received from it, change the table at
+// once, and their effects collect in the open transaction.
+class ReplicatedTable final : public replication::StateMachine, private rules::TableObserver {
+ public:
+  ReplicatedTable(const Config& config, ResponseQueue& responses);
+
+  const rules::RuleTable& get_table() const { return *table_; }
+  Transaction& get_transaction() { return transaction_; }
+  SbcLimiter& get_sbc_limiter() { return sbc_limiter_; }
+  const SbcLimiter& get_sbc_limiter() const { return sbc_limiter_; }
+
+  // Sets the time of the next log entry, unless it already has commands: all commands of an entry share one time.
+  void advance_time(GroupTime now);
+  GroupTime get_time() const { return time_; }
+  // Returns when this relay last applied a change of a call's pin.
+  GroupTime get_last_repin_time() const { return last_repin_time_; }
+
+  // Applies the command that `fill_command` fills in, and adds it to the next log entry.
+  template <typename Function>
+  void execute_command(Function fill_command) {
+    append_command([&](proto::Command& command) {
+      fill_command(command);
+      table_->apply_command(command, time_, *this);
+    });
+  }
+  // Like execute_command, for a PutRule. `call` replaces the call of `state`, which it may move from.
+  void put_rule(proto::PutRule& state, const rules::CallDescription& call);
+
+  // These are like execute_command too.
+  void add_tombstone(std::uint64_t key);
+  void add_tombstone(std::uint64_t key, std::chrono::seconds lifetime);
+  void erase_rule(const rules::Rule& rule, proto::EndCause cause);
+  void put_engine(const proto::EngineRecord& record);
+  // Gives the table a new revision, which is at least `minimum`.
+  void advance_revision(rules::Revision minimum = 0);
+  // Advances the group clock, if necessary, so that no entry has an earlier time than its predecessor.
+  void continue_group_time();
+
+  std::size_t get_command_count() const { return command_count_; }
+  // Returns the log entry for the commands executed since the previous call. It is never empty.
+  std::string take_entry();
+
+  void apply_entry(std::string_view payload) override;
+  std::unique_ptr<replication::SnapshotSource> create_snapshot() override;
+  void reset_state() override;
+  Result<> restore_chunk(std::string_view chunk) override;
+  void expect_payloads(const std::vector<std::string_view>& payloads) override { decoder_.expect_payloads(payloads); }
+  void finish_restore() override {}
+
+ private:
+  template <typename Function>
+  void append_command(Function fill_command) {
+    batch_.Clear();
+    fill_command(*batch_.add_commands());
+    // Concatenated messages parse as one, whose repeated fields are concatenated.
+    batch_.AppendToString(&entry_);
+    ++command_count_;
+  }
+
+  void handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) override;
+  void handle_rule_erasure(const rules::Rule& rule) override;
+  void handle_call_end(const rules::Rule& rule, proto::EndCause cause, GroupTime time) override;
+  void handle_mapping_change(const rules::Leg& leg) override;
+  void handle_endpoint_release(Endpoint remote) override;
+  void handle_engine_change(const proto::EngineRecord& record, const proto::EngineRecord& previous) override;
+
+  const Config& config_;
+  ResponseQueue& responses_;
+  std::unique_ptr<rules::RuleTable> table_;
+  SbcLimiter sbc_limiter_;
+  GroupTime time_{};
+  GroupTime last_repin_time_ = GroupTime::min();
+  // Of the latest stall, whose queued requests are checked as of its start.
+  GroupTime stall_start_time_{};
+  GroupTime backlog_end_time_{};
+  // Holds one command at a time, so that it stays in the cache.
+  proto::CommandBatch batch_;
+  std::string entry_;
+  std::size_t command_count_ = 0;
+  Transaction transaction_;
+  rules::BatchDecoder decoder_;
+};
+
+}  // namespace pomona::control

@@ -1,0 +1,179 @@
+#include "control/table/tentative_changes.hpp"
+
+#include <algorithm>
+
+#include "control/endpoints/endpoint_claims.hpp"
+
+namespace pomona::control {
+namespace {
+
+const rules::CallDescription* find_written_call(const Request& request) {
+  if (const auto* setup = std::get_if<CreateCall>(&request)) return &setup->call;
+  if (const auto* update = std::get_if<UpdateCall>(&request)) return &update->call;
+  return nullptr;
+}
+
+// Returns whether `request` repeats the change with `fingerprint`, which has resulted in `rule`.
+bool is_repetition(const Request& request, Fingerprint fingerprint, const rules::Rule& rule) {
+  const auto repeats_change = [&](const auto* write) {
+    return write != nullptr && write->fingerprint == fingerprint &&
+           (fingerprint != Fingerprint::none || write->call.serialized.get_bytes() == rule.call.get_bytes());
+  };
+  return repeats_change(std::get_if<CreateCall>(&request)) || repeats_change(std::get_if<UpdateCall>(&request));
+}
+
+// Returns whether the call has the failure `reason` without the change, too.
+bool is_earlier_failure(const proto::UndoRecord& undo, std::string_view reason) {
+  proto::Call previous;
+  return is_recording_error(reason) && previous.ParseFromString(undo.previous_call()) && previous.service().record();
+}
+
+}  // namespace
+
+TentativeChanges::TentativeChanges(ReplicatedTable& state, const EngineSessions& sessions)
+    : state_(state), table_(state.get_table()), sessions_(sessions) {
+  for (const LegSlot slot : table_.list_tentative_rules()) {
+    insert_change(*table_.find_rule(slot), *table_.find_undo_record(slot), /*is_replicated=*/true);
+  }
+}
+
+TentativeChanges::Change& TentativeChanges::insert_change(const rules::Rule& rule, proto::UndoRecord undo,
+                                                          bool is_replicated) {
+  Change& change = changes_.emplace_back();
+  change.call_key = rule.get_key();
+  change.undo = std::move(undo);
+  change.is_replicated = is_replicated;
+  change.wait = AcceptanceWait(rule);
+  check_invariant(changes_by_call_.emplace(change.call_key, &change).second, "a call has one tentative change");
+  return change;
+}
+
+void TentativeChanges::add_change(PendingResponse pending, bool replicates_record) {
+  if (replicates_record) {
+    state_.execute_command([&](proto::Command& command) { *command.mutable_mark_tentative() = *pending.undo; });
+  }
+  Change& change = insert_change(*table_.find_rule(*pending.call_key), std::move(*pending.undo), replicates_record);
+  pending.undo.reset();
+  pending.waits_for_acceptance = false;
+  change.response = std::move(pending);
+  ++request_count_;
+}
+
+TentativeChanges::Change* TentativeChanges::find_change(const rules::Rule* rule) const {
+  const auto entry = rule != nullptr ? changes_by_call_.find(rule->get_key()) : changes_by_call_.end();
+  return entry != changes_by_call_.end() ? entry->second : nullptr;
+}
+
+TentativeChanges::Change* TentativeChanges::find_preceding_change(const Request& request) const {
+  // A speculative read may observe a change, because the write that follows waits, and then finds the version changed.
+  if (const auto* read = std::get_if<GetCall>(&request)) {
+    return read->is_speculative ? nullptr : find_change(table_.find_rule(read->id));
+  }
+  // The decision on a call that is deleted matters only to the calls that have lost an endpoint to it.
+  if (const auto* teardown = std::get_if<DeleteCall>(&request)) {
+    Change* change = find_change(table_.find_rule(teardown->id));
+    return change != nullptr && !change->undo.detached_legs().empty() ? change : nullptr;
+  }
+  const rules::CallDescription* call = find_written_call(request);
+  if (call == nullptr) return nullptr;
+  const rules::Rule* rule = table_.find_rule(call->get_id());
+  if (Change* change = find_change(rule)) return change;
+  // A revert could not return an endpoint that a third call has taken meanwhile.
+  for (const rules::LegDescription& leg : call->legs) {
+    for (const Endpoint endpoint : {leg.remote, leg.remote_rtcp}) {
+      Change* change = find_change(find_displaced_call(table_, rule, leg, endpoint));
+      if (change != nullptr && !change->undo.detached_legs().empty()) return change;
+    }
+  }
+  return nullptr;
+}
+
+bool TentativeChanges::defer_request(const WaitingRequest& request) {
+  Change* change = changes_.empty() ? nullptr : find_preceding_change(request.request);
+  if (change == nullptr) return false;
+  change->deferred_requests.push_back(request);
+  ++request_count_;
+  return true;
+}
+
+std::optional<TentativeChanges::Decision> TentativeChanges::find_decision(Change& change, const rules::Rule& rule,
+                                                                          const GroupState& group,
+                                                                          RefusalFinder find_refusal,
+                                                                          TimePoint now) const {
+  const bool is_setup = change.undo.previous_call().empty();
+  // The response would be held, and refused if the outage lasts. A refused setup must not leave a call.
+  if (is_setup && !group.is_fenced) {
+    if (!group.is_fence_overdue) return std::nullopt;
+    return Decision{Response{.outcome = Outcome::no_capacity, .message = "no engine answers the new active"}};
+  }
+  // The only tentative update of a direct call is its move to an engine.
+  const bool needs_first_engine = is_setup != rule.is_direct();
+  const auto verdict = change.wait.find_verdict(rule, needs_first_engine, sessions_, find_refusal, now);
+  if (!verdict) return std::nullopt;
+  if (!verdict->error || is_earlier_failure(change.undo, *verdict->error))
+    return Decision{.engine_error = verdict->error};
+  return Decision{Response{.outcome = verdict->lacks_engine ? Outcome::no_capacity : Outcome::engine_refused,
+                           .message = fmt::format("the engines refuse call {:?}: {}", rule.get_id(), *verdict->error)}};
+}
+
+void TentativeChanges::refuse_requests(Change& change, const rules::Rule& rule, const Response& refusal,
+                                       Released& released) {
+  if (change.response) {
+    change.response->response = refusal;
+    // The next call on a released endpoint waits for the drain.
+    change.response->waits_for_drain = false;
+  }
+  std::erase_if(change.deferred_requests, [&](const WaitingRequest& request) {
+    if (!is_repetition(request.request, Fingerprint{change.undo.fingerprint()}, rule)) return false;
+    released.responses.push_back({.request = request.id, .response = refusal});
+    return true;
+  });
+}
+
+TentativeChanges::Released TentativeChanges::decide_changes(const GroupState& group, RefusalFinder find_refusal,
+                                                            RevertHandler revert_change, TimePoint now) {
+  Released released;
+  proto::SlotList decided_slots;
+  // Returns whether `change` is decided. The teardown of a call has removed its undo record.
+  const auto decide_change = [&](Change& change) {
+    const rules::Rule* rule = table_.find_rule(change.call_key);
+    if (rule != nullptr) change.wait.follow_call(*rule);
+    if (change.wait.get_revision() > group.committed_revision) return false;
+    const auto decision = rule != nullptr ? find_decision(change, *rule, group, find_refusal, now) : Decision{};
+    if (!decision) return false;
+    request_count_ -= count_requests(change);
+    if (decision->refusal) {
+      refuse_requests(change, *rule, *decision->refusal, released);
+      revert_change(*rule, change.undo);
+    } else if (change.response && rule != nullptr) {
+      CallRecord& call = change.response->response.calls.front();
+      update_engine_name(table_, *rule, call);
+      if (decision->engine_error) call.engine_error = decision->engine_error;
+    }
+    if (change.is_replicated && table_.find_rule(change.call_key) != nullptr)
+      decided_slots.add_slots(change.undo.slot());
+    if (change.response) released.responses.push_back(std::move(*change.response));
+    std::ranges::move(change.deferred_requests, std::back_inserter(released.requests));
+    changes_by_call_.erase(change.call_key);
+    return true;
+  };
+  for (auto change = changes_.begin(); change != changes_.end();) {
+    change = decide_change(*change) ? changes_.erase(change) : std::next(change);
+  }
+  if (!decided_slots.slots().empty()) {
+    state_.execute_command(
+        [&](proto::Command& command) { *command.mutable_finalize_rules() = std::move(decided_slots); });
+  }
+  return released;
+}
+
+std::vector<RequestId> TentativeChanges::list_requests() const {
+  std::vector<RequestId> requests;
+  for (const Change& change : changes_) {
+    if (change.response) requests.push_back(change.response->request);
+    for (const WaitingRequest& request : change.deferred_requests) requests.push_back(request.id);
+  }
+  return requests;
+}
+
+}  // namespace pomona::control
