@@ -136,3 +136,16 @@ Later, with no false failover left, that scale passed only one run of three, and
 packets. In the trace, `ksoftirqd`, which can run veth's receive path and has normal priority, waited up to 69 ms behind the lab's real-time
 threads. Its priority belongs to the whole machine, so the lab leaves it alone. At scale 0.01, three runs of three passed, but their p99.9 latency
 was still 27 to 42 ms: the probes and the 211 processes do not shrink with the scale.
+
+## The scenario files on the bridge at release 0.2.0
+
+| `pomona-lab run SCENARIO --network xdp` | Factor | Forwarded packets/s | Worst gap | On a 32-vCPU guest |
+|---|---|---|---|---|
+| `pocatel` | 0.051 | 52,000 | 40 ms | Passed |
+| `herd` | 0.056 | 44,000 | 40 ms | Passed |
+| `pocatel_full_rate` | 0.0042 | 51,000 | 41 ms | Passed |
+| `bridged_full_rate` | 0.0021 | 48,000 | | Passed |
+| `setup_rate` | 0.11 | 59,000 | | Passed |
+| `steady_state` | 0.0042 | 51,000 | | Passed on 8 vCPUs beside other load, with three unplanned re-pins |
+| `fleet --scale 0.01` | 0.01 | 13,000 | 101 ms | Passed three runs of three |
+| `fleet` | 0.039 | 53,000 | 140 ms | Passed one run of three. The others lost 20 packets and 1 packet after a deadline |

@@ -147,3 +147,8 @@ Three fuzzers aborted within 1,000 inputs, inside fmt's `{:?}` on invalid UTF-8.
 two million random strings correctly. Debian's `libspdlog.so` exports its own, faulty instantiation of fmt's formatter,
 and the dynamic linker prefers it when it is loaded first and the program has no copy of its own. A five-line program
 aborts with `-lspdlog -lfmt` and passes with `-lfmt -lspdlog`. With libfmt loaded first, 40 s of each fuzzer found nothing.
+
+## SIPp with 3,000 calls
+
+One run of `tests/system/sip_load.py --calls 3000` on a shared 32-vCPU guest. The worst gap on any of 6,000 streams was 25 ms when the active was killed, 28 ms when the next
+one was paused for 3 s, and 46 ms when an rtpengine and its agent were killed.

@@ -31,3 +31,7 @@ dump then showed that only the structs with a 6-byte array remained in memory.
 ## Decision
 
 Option 3. It needs no compiler flag and changed no caller.
+
+## One run of `packet_benchmark`
+
+On a 32-vCPU AMD EPYC guest that other work shared: 16 ns to parse a tunneled RTP frame and write new headers, and 33 ns with UDP checksum verification.

@@ -319,7 +319,7 @@ It takes a source change within a digit and that much reordering. docs/guarantee
 retried for only 32 s, so that is a new call. The replacement is as strict within the promises: it resets continuity once, only for a call reaped before its acknowledgment,
 and only after the tombstone's lifetime. The checks of endpoints and of the acknowledged SSRC remain. Both seeds pass, as does 64709, which showed the repeated digit.
 
-Seed 72577 still fails, with a forward step of 4,194. It fits the last sentence of the [first limit](../docs/media.md#limits), not the first, since the engine survived.
+Seed 72577 still fails, with a forward step of 4,194. It fits the last sentence of the [first limit](../docs/design/limits.md#streams), not the first, since the engine survived.
 The successor was stalled for 79 s, and the previous active could not commit. The stream stopped after 5 s, probably at a source change, while the engine kept sending,
 so it was still probed. The checker's `is_history_lost` and the limit in docs/guarantees.md cover only the loss of the engine.
 

@@ -80,7 +80,7 @@ The whole range was then run again at `95b0a0c`. Since every seed now draws diff
 |---|---|---|
 | A digit's first packet was reordered by 300 ms, behind the source that had continued it, and was heard as a second digit | 64709 | Fixed, with a unit test: it is dropped while that digit is unfinished and under 500 ms old |
 | A setup's response was lost in a cut of 100 s. The call was reaped as idle, and a retry after its tombstone created it again, with another SSRC | 64453, 66398 | The test's: no promise covers a retry after 32 s. A call that was acknowledged, or revived sooner, still fails |
-| An active was cut off from the control network for 79 s while its successor's worker stood still. It stopped forwarding one stream after 5 s, probably for lack of a commit, but went on probing. The step was 4,193 | 72577 | **Not fixed.** It is [a documented limit](../docs/media.md#limits), which the checker now accepts |
+| An active was cut off from the control network for 79 s while its successor's worker stood still. It stopped forwarding one stream after 5 s, probably for lack of a commit, but went on probing. The step was 4,193 | 72577 | **Not fixed.** It is [a documented limit](../docs/design/limits.md#streams), which the checker now accepts |
 
 For the last, the new active knows only that between 0 and 3,700 packets were sent, so no start is within 3,000 of both. Silencing an active that cannot commit would
 remove the case, at the price of every call whenever a standby and etcd are lost together.

@@ -66,7 +66,7 @@ At first there was no challenge with witnesses, so losing two relays and a witne
 | A lone relay may challenge; not built | Outage from 300 ms on | The same | 300 ms |
 | **A relay and a second voter may challenge** | One lease | Outage from 300 ms until etcd is back | 300 ms |
 
-The middle column got worse, but `fba855c` did not survive it either, and [failover.md](../docs/failover.md#what-no-design-survives) shows that no design has both.
+The middle column got worse, but `fba855c` did not survive it either, and [failover.md](../docs/failover.md#without-a-majority) shows that no design has both.
 
 Worst gap in ms of three runs each: 400 calls on the segment, four labs on eight cores of a shared machine. "etcd" is a pause of all members that ends
 1.5 s after the crash. A wrapper removed `media.guard` from the configuration that the lab of `fba855c` writes. Without witnesses, the rows with etcd's

@@ -1,4 +1,4 @@
-"""Checks the includes of src/ and lab/ against the source layout in docs/architecture.md."""
+"""Checks the includes of src/ and lab/ against the source layout in docs/design/architecture.md."""
 
 import re
 from pathlib import Path
@@ -28,7 +28,7 @@ def get_module(relative_path):
 
 def read_module_order():
     """Returns the directories in the first column of the layout table, from the top."""
-    section = (ROOT / "docs/architecture.md").read_text().split("## Source layout")[1]
+    section = (ROOT / "docs/design/architecture.md").read_text().split("## Source layout")[1]
     return re.findall(r"`((?:src|lab)/\w+)`", " ".join(re.findall(r"^\|([^|]*)\|", section, re.MULTILINE)))
 
 
