@@ -76,6 +76,7 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
     executor_->calls.record_refusal(request.request);
   }
   pending.request = request.id;
+  pending.waits_for_workers = std::holds_alternative<UpdateCall>(request.request);
   executor_->engines.add_engine_errors(pending.response.calls, now);
   if (const auto* read = std::get_if<GetCall>(&request.request); read != nullptr && read->is_speculative) {
     responses_.send_response(std::move(pending));

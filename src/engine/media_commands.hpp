@@ -23,6 +23,8 @@ struct RaiseEpoch {
 // Creates or updates a session.
 struct SetSession {
   std::shared_ptr<const SessionDescription> description;
+  // The media plane reports a SessionResult itself, once the application has the description.
+  bool needs_confirmation = false;
 };
 
 struct DeleteSession {

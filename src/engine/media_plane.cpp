@@ -207,6 +207,7 @@ void MediaPlane::apply_command(Group& group, const SetSession& command, TimePoin
       group.sessions.try_emplace(description.address.pin_token, SessionKey{free_indexes_.back()});
   SessionKey& session = entry->second;
   session.leg_count = description.call.legs_size();
+  if (command.needs_confirmation) report_result({description.address, description.version});
   if (!is_new) return application_.update_session(session.index, description, now);
 
   free_indexes_.pop_back();

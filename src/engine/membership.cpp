@@ -140,15 +140,17 @@ void Membership::handle_sessions(const proto::SessionBatch& batch, Duration dela
       continue;
     }
     const proto::Call& call = (*description)->call;
+    const bool is_refusable = can_refuse_ && can_refuse_(call);
+    // The media plane holds the packets of a session that it lacks, but would apply the old description to those that
+    // overtake an update.
+    const bool needs_confirmation = !is_refusable && previous != sessions_.end();
     load_ += call.cost() -
              std::exchange(sessions_[pin_token], Session{session.call_key(), session.version(), call.cost()}).cost;
-    if (can_refuse_ && can_refuse_(call)) {
+    if (is_refusable || needs_confirmation) {
       pending_sessions_.insert(pin_token);
       receipt.add_pending_pin_tokens(session.pin_token());
-    } else if (pending_sessions_.erase(pin_token) > 0) {
-      receipt.add_accepted_pin_tokens(session.pin_token());
     }
-    effects.media_commands.push_back({group_, SetSession{std::move(*description)}});
+    effects.media_commands.push_back({group_, SetSession{std::move(*description), needs_confirmation}});
   }
   if (receipt.ByteSizeLong() > 0) *add_message(*active_relay_, effects).mutable_receipt() = std::move(receipt);
 }

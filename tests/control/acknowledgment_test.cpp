@@ -60,6 +60,32 @@ TEST_F(AcknowledgmentTest, UpdateWaitsForItsOwnEngineOnly) {
   EXPECT_TRUE(is_answered(delayed_update));
 }
 
+TEST_F(AcknowledgmentTest, UpdateWaitsForItsEnginesMediaThreadAndASetupDoesNot) {
+  for (const auto& engine : engines) engine->applies_commands = false;
+  const RequestId update = submit_request(UpdateCall{describe_call("a", 1000), 1});
+  const RequestId setup = submit_request(CreateCall{describe_call("c", 2000)});
+  advance_time(20ms);
+  EXPECT_FALSE(is_answered(update));
+  EXPECT_TRUE(is_answered(setup));
+  engines[0]->applies_commands = true;
+  EXPECT_EQ(wait_for_response(update).outcome, Outcome::ok);
+}
+
+TEST_F(AcknowledgmentTest, UpdateAndItsRepetitionWaitForTheWorkersAndASetupDoesNot) {
+  get_active().has_stalled_worker = true;
+  const UpdateCall request{.call = describe_call("a", 1000), .expected_version = 1, .fingerprint = Fingerprint{7}};
+  const RequestId update = submit_request(request);
+  const RequestId repetition = submit_request(request);
+  const RequestId setup = submit_request(CreateCall{describe_call("c", 2000)});
+  advance_time(20ms);
+  EXPECT_FALSE(is_answered(update));
+  EXPECT_FALSE(is_answered(repetition));
+  EXPECT_TRUE(is_answered(setup));
+  get_active().has_stalled_worker = false;
+  EXPECT_EQ(wait_for_response(update).outcome, Outcome::ok);
+  EXPECT_EQ(wait_for_response(repetition).outcome, Outcome::duplicate);
+}
+
 TEST_F(AcknowledgmentTest, AnchorsReadsAndTeardownsWaitForNoEngine) {
   for (const auto& engine : engines) engine->reads_messages = false;
   propose_mapping("a", 1);

@@ -40,6 +40,18 @@ class DirectRuleTest : public ScriptedGroupTest {
   }
 };
 
+TEST_F(DirectRuleTest, UpdateWaitsForTheWorkersWhetherOrNotItMovesTheCallToAnEngine) {
+  execute_request(CreateCall{describe_bridge()});
+  for (const bool records : {false, true}) {
+    get_active().has_stalled_worker = true;
+    const RequestId update = submit_update(describe_bridge("a", 1000, records));
+    advance_time(20ms);
+    EXPECT_FALSE(is_answered(update));
+    get_active().has_stalled_worker = false;
+    EXPECT_EQ(wait_for_response(update).calls.at(0).is_direct, !records);
+  }
+}
+
 TEST_F(DirectRuleTest, BridgeTakesNoEngineAndNoCapacity) {
   const std::uint64_t admissible_cost = get_active().controller.get_status().admissible_cost;
   proto::Call call = describe_bridge();

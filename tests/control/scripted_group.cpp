@@ -22,7 +22,7 @@ void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
   if (const auto* body = std::get_if<dataplane::SetGroupClock>(&command)) clock = body->clock;
   if (const auto* body = std::get_if<dataplane::SendProbes>(&command)) probe_number = body->sequence_number;
   if (const auto* body = std::get_if<dataplane::Barrier>(&command)) {
-    events.emplace_back(dataplane::BarrierReached{body->sequence_number});
+    barriers.push_back({body->sequence_number});
   }
   if (auto* body = std::get_if<dataplane::CheckHolder>(&command);
       body != nullptr && !heard_slots.contains(body->slot)) {
@@ -204,6 +204,10 @@ void ScriptedGroupTest::run_relay(std::size_t index) {
                                                       true, engine.loss});
     }
   }
+  if (!relay.has_stalled_worker) {
+    for (const dataplane::BarrierReached barrier : std::exchange(relay.barriers, {}))
+      relay.events.emplace_back(barrier);
+  }
   for (const dataplane::Event& event : std::exchange(relay.events, {})) {
     relay.controller.handle_dataplane_event(event, now);
   }
@@ -225,13 +229,17 @@ void ScriptedGroupTest::run_engine(std::size_t index) {
     }
   }
   if (has_detached()) engine.is_running = false;
-  for (const auto& [group, command] : std::exchange(engine.effects.media_commands, {})) {
+  std::vector<engine::MediaCommand> commands;
+  if (engine.applies_commands) commands.swap(engine.effects.media_commands);
+  for (const auto& [group, command] : commands) {
     if (const auto* body = std::get_if<engine::AttachGroup>(&command)) engine.incarnation = body->incarnation;
     if (const auto* body = std::get_if<engine::DeleteSession>(&command)) engine.sessions.erase(body->pin_token);
     if (const auto* body = std::get_if<engine::SetSession>(&command)) {
       const engine::SessionDescription& session = *body->description;
       engine.sessions[session.address.pin_token] = session.call;
       if (session.call.service().record()) engine.results.push_back({session.address, session.version});
+      if (body->needs_confirmation)
+        engine.plane.handle_session_result({session.address, session.version}, engine.effects);
     }
   }
   for (auto& failures = engine.failures_by_retry_time; !failures.empty() && failures.begin()->first <= now;) {

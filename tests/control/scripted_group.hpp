@@ -36,6 +36,9 @@ struct ScriptedRelay final : DiscardedEffects {
   Controller controller;
   bool is_running = true;
   bool holds_lease = true;
+  // While true, the workers reach no barrier.
+  bool has_stalled_worker = false;
+  std::vector<dataplane::BarrierReached> barriers;
   std::array<std::vector<std::string>, kVoterCount> peer_messages;
   std::array<std::vector<std::string>, kNodeCount> engine_messages;
   std::array<ConnectionId, kNodeCount> engine_connections{};
@@ -64,6 +67,8 @@ struct ScriptedEngine {
   bool is_running = true;
   // While false, it still answers probes.
   bool reads_messages = true;
+  // While false, its media thread leaves the control thread's commands queued.
+  bool applies_commands = true;
   bool consumes_media = true;
   dataplane::ProbeReply::Loss loss;
   bool answers_probes = true;

@@ -97,6 +97,19 @@ TEST_F(ControlPlaneTest, GivesANewActiveTheInventoryWithVersionsAndTheOffer) {
   EXPECT_EQ(get_offer(kStandby).quota(), 1000U);
 }
 
+TEST_F(ControlPlaneTest, UpdateStaysPendingUntilTheMediaPlaneConfirmsItsVersion) {
+  proto::RelayMessage message = make_session(5);
+  for (const std::uint64_t version : {1, 2, 3}) {
+    message.mutable_session_batch()->mutable_sessions(0)->set_version(version);
+    send_message(kActive, message);
+    EXPECT_EQ(std::get<engine::SetSession>(effects.media_commands.back().body).needs_confirmation, version > 1);
+  }
+  plane.handle_session_result({{kActive.group, PinToken{5}}, 2}, effects);
+  EXPECT_THAT(request_inventory(kActive, 1).pending_pin_tokens(), ElementsAre(5));
+  plane.handle_session_result({{kActive.group, PinToken{5}}, 3}, effects);
+  EXPECT_THAT(request_inventory(kActive, 1).pending_pin_tokens(), IsEmpty());
+}
+
 TEST_F(ControlPlaneTest, EngineThatFinishesAGroupsCallsConnectsToEveryOtherGroup) {
   send_message(kActive, make_session(5));
   engine::GroupTable groups;

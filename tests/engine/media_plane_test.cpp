@@ -99,6 +99,15 @@ TEST_F(MediaPlaneTest, AnswersArpForItsAddressOnly) {
       (packet::ArpMessage{packet::ArpOperation::reply, kEngineMac, kEngineAddress, kFirstRelayMac, kVirtualAddress}));
 }
 
+TEST_F(MediaPlaneTest, ConfirmsAnUpdateOnceItIsApplied) {
+  submit_command(engine::SetSession{std::make_unique<engine::SessionDescription>(engine::SessionDescription{
+                                        .address = {kGroup, PinToken{1}, {kSlot}}, .call = make_call(), .version = 2}),
+                                    /*needs_confirmation=*/true});
+  EXPECT_THAT(plane.take_results(), IsEmpty());
+  run_tick();
+  EXPECT_THAT(plane.take_results(), testing::ElementsAre(testing::Field(&engine::SessionResult::version, 2U)));
+}
+
 TEST_F(MediaPlaneTest, SendsToTheTunnelPortOfTheSlot) {
   const std::vector<Buffer> frames = send_datagram(make_media(1));
   const packet::UdpFrame udp = packet::parse_udp_frame(frames.at(0)).value();

@@ -82,8 +82,12 @@ Duration EngineProcess::poll_thread() {
   for (engine::LinkDatagram datagram; media_plane_.get_link_mailbox().incoming.pop(datagram);) {
     links_.handle_datagram(datagram, read_clock());
   }
-  const TimePoint link_poll_time = links_.poll(now);
+  TimePoint link_poll_time = links_.poll(now);
   media_plane_.handle_tick(now);
+  const std::vector<engine::SessionResult> results = media_plane_.take_results();
+  for (const engine::SessionResult& result : results)
+    control_plane_.handle_session_result(result, links_.get_effects());
+  if (!results.empty()) link_poll_time = links_.poll(now);
   thread_.reach_preemption_point();
   transport_.transmit_datagrams();
   for (Frame& frame : port_.take_transmitted_frames()) environment_.send_frame(host, std::move(frame));

@@ -4,13 +4,20 @@ namespace pomona::control {
 
 void AcceptanceQueue::add_response(PendingResponse pending) {
   const rules::Rule* rule = pending.waits_for_acceptance ? table_.find_rule(*pending.call_key) : nullptr;
-  if (rule == nullptr) return ready_responses_.push_back(std::move(pending));
-  waiting_responses_.push_back({std::move(pending), AcceptanceWait(*rule)});
+  // A drain includes a barrier.
+  const bool needs_barrier = pending.waits_for_workers && !pending.waits_for_drain;
+  if (rule == nullptr && !needs_barrier) return ready_responses_.push_back(std::move(pending));
+  WaitingResponse& response = waiting_responses_.emplace_back(WaitingResponse{std::move(pending)});
+  if (rule != nullptr) response.wait.emplace(*rule);
+  if (needs_barrier) response.barrier = responses_.get_next_barrier();
+  needs_barrier_ |= needs_barrier;
 }
 
 void AcceptanceQueue::release_responses(RefusalFinder find_refusal, TimePoint now) {
+  if (std::exchange(needs_barrier_, false)) responses_.send_barrier(/*is_urgent=*/true);
   waiting_responses_.remove_if([&](WaitingResponse& response) {
-    if (!complete_response(response, find_refusal, now)) return false;
+    if (!responses_.is_barrier_reached(response.barrier)) return false;
+    if (response.wait && !complete_response(response, find_refusal, now)) return false;
     ready_responses_.push_back(std::move(response.pending));
     return true;
   });
@@ -30,12 +37,13 @@ std::vector<RequestId> AcceptanceQueue::list_requests() const {
   std::vector<RequestId> requests;
   requests.reserve(get_response_count());
   for (const PendingResponse& pending : ready_responses_) requests.push_back(pending.request);
-  for (const auto& [pending, wait] : waiting_responses_) requests.push_back(pending.request);
+  for (const WaitingResponse& response : waiting_responses_) requests.push_back(response.pending.request);
   return requests;
 }
 
 bool AcceptanceQueue::complete_response(WaitingResponse& response, RefusalFinder find_refusal, TimePoint now) const {
-  auto& [pending, wait] = response;
+  PendingResponse& pending = response.pending;
+  AcceptanceWait& wait = *response.wait;
   const rules::Rule* rule = table_.find_rule(*pending.call_key);
   if (rule == nullptr) return true;
   wait.follow_call(*rule);

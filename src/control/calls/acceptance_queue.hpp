@@ -6,13 +6,15 @@
 
 namespace pomona::control {
 
-// On the active, for one epoch: holds committed responses until the relay has the lease, and those with
-// waits_for_acceptance until the engines have decided on their call. It then passes them to the ResponseQueue.
+// On the active, for one epoch: holds committed responses until the relay has the lease, those with waits_for_workers
+// until a barrier, and those with waits_for_acceptance until the engines have decided on their call. It then passes
+// them to the ResponseQueue.
 class AcceptanceQueue {
  public:
   AcceptanceQueue(const rules::RuleTable& table, const EngineSessions& sessions, ResponseQueue& responses)
       : table_(table), sessions_(sessions), responses_(responses) {}
 
+  // The data plane commands that `pending` depends on must have been sent.
   void add_response(PendingResponse pending);
   // Requires the lease: a relay that no standby contradicts may have been replaced all the same.
   void release_responses(RefusalFinder find_refusal, TimePoint now);
@@ -24,7 +26,10 @@ class AcceptanceQueue {
  private:
   struct WaitingResponse {
     PendingResponse pending;
-    AcceptanceWait wait;
+    // Empty unless it waits for the engines.
+    std::optional<AcceptanceWait> wait;
+    // 0 unless it waits for the workers.
+    std::uint64_t barrier = 0;
   };
 
   // Adds the engines' verdict to `response`, or returns false if there is none yet.
@@ -35,6 +40,8 @@ class AcceptanceQueue {
   ResponseQueue& responses_;
   std::vector<PendingResponse> ready_responses_;
   std::list<WaitingResponse> waiting_responses_;
+  // A waiting response names a barrier that has not been sent.
+  bool needs_barrier_ = false;
 };
 
 }  // namespace pomona::control

@@ -36,6 +36,7 @@ void ResponseQueue::send_due_barrier() {
 }
 
 void ResponseQueue::handle_barrier(std::uint64_t sequence_number, TimePoint now) {
+  reached_barrier_ = sequence_number;
   while (started_drain_count_ < drains_.size() && drains_[started_drain_count_].barrier <= sequence_number) {
     start_drain_interval(drains_[started_drain_count_++], now);
   }

@@ -32,9 +32,11 @@ class ResponseQueue {
   void send_response(PendingResponse pending);
   // Returns the sequence number of a new data plane barrier.
   std::uint64_t send_barrier(bool is_urgent);
+  std::uint64_t get_next_barrier() const { return last_barrier_ + 1; }
   // Sends one barrier for all the transactions that need one, because each barrier wakes every worker.
   void send_due_barrier();
   void handle_barrier(std::uint64_t sequence_number, TimePoint now);
+  bool is_barrier_reached(std::uint64_t sequence_number) const { return sequence_number <= reached_barrier_; }
   void record_path_delay(const dataplane::NextHopDelay& report, TimePoint now) {
     path_delays_.record_sample(report, now);
   }
@@ -75,6 +77,7 @@ class ResponseQueue {
   TimePoint last_delay_time_ = TimePoint::min();
   std::vector<PendingResponse> held_responses_;
   std::uint64_t last_barrier_ = 0;
+  std::uint64_t reached_barrier_ = 0;
   std::deque<Drain> drains_;
   // Number of drains at the front whose barrier has been reached.
   std::size_t started_drain_count_ = 0;

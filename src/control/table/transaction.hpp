@@ -33,6 +33,8 @@ struct PendingResponse {
   std::optional<rules::CallKey> call_key;
   // It waits until the call's engine has accepted the call, or the engines have refused it.
   bool waits_for_acceptance = false;
+  // It waits until every worker has the committed rules, so that no later packet meets an earlier one.
+  bool waits_for_workers = false;
   // Its request has changed nothing, because it repeats an earlier one.
   bool is_repetition = false;
   // Set if an engine can refuse the change.
