@@ -163,6 +163,7 @@ class BridgeNode final : public Node, FrameSink {
       for (ssize_t size = 0; (size = ::recv(arp_socket_.get(), buffer.data(), buffer.size(), 0)) > 0;) {
         switch_.get_guard().filter_frame(Bytes(buffer).first(size));
       }
+      delivery_deadline_ = Clock::now() + kMaxTransitDelay;
       const TimePoint now = get_lab_time();
       forwarder.advance_time(now);
       const std::optional<RedirectedFrame> frame = receive_redirected_frame(socket_, buffer);
@@ -172,7 +173,8 @@ class BridgeNode final : public Node, FrameSink {
         continue;
       }
       const TimePoint arrival_time = get_last_arrival_time(socket_, timestamp_converter);
-      if (Clock::now() - arrival_time > kMaxTransitDelay) continue;
+      delivery_deadline_ = arrival_time + kMaxTransitDelay;
+      if (Clock::now() > delivery_deadline_) continue;
       set_egress_port(load_mac_key(frame->bytes.data()), frame->mark.egress, now);
       forwarder.forward_frame(frame->mark.ingress, frame->bytes);
       // The kernel cannot hold a restored link's frames for this thread, so a stall here lets them overtake.
@@ -192,6 +194,7 @@ class BridgeNode final : public Node, FrameSink {
 
   void deliver_frame(PortIndex egress, std::uint32_t /*queue_index*/, Bytes frame) override {
     const sockaddr_ll address{.sll_family = AF_PACKET, .sll_ifindex = interface_indexes_.at(egress)};
+    if (Clock::now() > delivery_deadline_) return;
     ::sendto(socket_.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&address),
              sizeof(address));
   }
@@ -202,6 +205,8 @@ class BridgeNode final : public Node, FrameSink {
   std::filesystem::path log_path_;
   RecordStore records_{plan_.get_record_path(node_)};
   Switch switch_{make_redirect_config(plan_.groups[node_.index], plan_.scenario.cluster.guard)};
+  // By Clock. The forwarder reads the time once for several frames, and the process can be paused between them.
+  TimePoint delivery_deadline_;
   // When forward_frames last had no queued or delayed frame.
   std::atomic<TimePoint> idle_time_ = TimePoint::min();
   // By Clock: when links last returned to the kernel, or TimePoint::max() while they do.
