@@ -132,7 +132,11 @@ ExitCode serve_lab(const LabOptions& options, StartupPipe& startup_pipe) {
     update_cluster_description(plan, orchestrator.get_monitor(), written_pids);
     server.serve_request(0s, [&](Command command, std::string_view argument) {
       is_running = command != Command::shut_down;
-      return is_running ? orchestrator.inject_fault(decode_json<Fault>(argument)) : "";
+      if (!is_running) return std::string();
+      std::string description = orchestrator.inject_fault(decode_json<Fault>(argument));
+      // The caller may read the new PIDs as soon as it has the response.
+      update_cluster_description(plan, orchestrator.get_monitor(), written_pids);
+      return description;
     });
   }
   return ExitCode::success;

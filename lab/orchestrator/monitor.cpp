@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kRelayPollInterval = 50ms;
 constexpr Duration kProcessPollInterval = 200ms;
 constexpr Duration kPollTimeout = 1s;
+constexpr Duration kRefreshTimeout = 10s;
 
 }  // namespace
 
@@ -92,10 +93,20 @@ void Monitor::poll_processes() {
     });
   }
   for (std::uint32_t host_index = 0; host_index < plan_.settings.hosts.size(); ++host_index) {
-    client_.poll_server(client_.get_supervisor(host_index), Command::get_processes, [this](const std::string& result) {
-      for (const ProcessStatus& status : decode_json<std::vector<ProcessStatus>>(result)) handle_process_status(status);
-    });
+    client_.poll_server(client_.get_supervisor(host_index), Command::get_processes,
+                        std::bind_front(&Monitor::handle_process_list, this));
   }
+}
+
+void Monitor::refresh_processes() {
+  for (std::uint32_t host_index = 0; host_index < plan_.settings.hosts.size(); ++host_index) {
+    handle_process_list(get_value_or_throw(
+        client_.call_command(client_.get_supervisor(host_index), Command::get_processes, {}, kRefreshTimeout)));
+  }
+}
+
+void Monitor::handle_process_list(const std::string& result) {
+  for (const ProcessStatus& status : decode_json<std::vector<ProcessStatus>>(result)) handle_process_status(status);
 }
 
 void Monitor::handle_process_status(const ProcessStatus& status) {

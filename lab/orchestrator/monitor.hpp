@@ -17,6 +17,8 @@ class Monitor {
 
   // Asks the relays for their roles now, ahead of the periodic poll.
   void poll_relays();
+  // Returns once get_processes() reflects every process command that the supervisors have confirmed.
+  void refresh_processes();
 
   GroupView get_view(std::uint32_t group) const { return resolve_view(groups_[group].statuses, Clock::now()); }
   const RelayStatus& get_relay_status(std::uint32_t group, std::size_t relay_index) const {
@@ -53,6 +55,7 @@ class Monitor {
   void update_unlisted_periods(const RelayPlan& relay);
   void poll_processes();
   void handle_relay_status(const RelayPlan& relay, RelayStatus status);
+  void handle_process_list(const std::string& result);
   void handle_process_status(const ProcessStatus& status);
 
   const ClusterPlan& plan_;

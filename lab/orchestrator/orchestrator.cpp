@@ -196,6 +196,7 @@ std::string Orchestrator::inject_fault(const Fault& fault) {
                 to_seconds(kCommandTimeout));
   }
   if (!injector_.get_operator_error().empty()) throw LabError(ExitCode::failure, injector_.get_operator_error());
+  monitor_.refresh_processes();
   return description;
 }
 

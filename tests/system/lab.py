@@ -15,6 +15,8 @@ Result = TypeVar("Result")
 
 BIN_DIRECTORY = Path(os.environ.get("POMONA_BIN_DIRECTORY", Path(__file__).parents[2] / "build/bin")).resolve()
 POMONA_LAB = BIN_DIRECTORY / "pomona-lab"
+# An exit code of curl. A relay that has just restarted does not listen yet.
+CURL_CONNECTION_FAILURE = 7
 
 # A cluster with no traffic of its own.
 IDLE_SCENARIO = "[cluster]\nengines = 3\nengine_capacity = 300\nborder_controllers = 1\n[traffic]\ncalls = 0\n"
@@ -97,12 +99,16 @@ class Cluster:
     def call_api(self, method: str, path: str, body: object = None, group: int = 0) -> Any:
         """Sends a request with curl to a running relay, follows its redirect, and returns the parsed response."""
         description = self.description
-        relay = next(relay for relay in self.list_relays(group) if get_process_state(relay["pid"]) not in "TZ")
+        relays = [relay for relay in self.list_relays(group) if get_process_state(relay["pid"]) not in "TZ"]
+        assert relays, f"no relay of group {group} is running"
         command = ["curl", "--silent", "--show-error", "--fail-with-body", "--location-trusted", "--noproxy", "*",
                    "--max-time", "5", "--oauth2-bearer", description["api_token"], "--request", method]
         if body is not None:
             command += ["--json", json.dumps(body)]
-        result = subprocess.run([*command, relay["api_url"] + path], capture_output=True, text=True)
+        for relay in relays:
+            result = subprocess.run([*command, relay["api_url"] + path], capture_output=True, text=True)
+            if result.returncode != CURL_CONNECTION_FAILURE:
+                break
         assert result.returncode == 0, result.stderr + result.stdout
         return json.loads(result.stdout or "null")
 

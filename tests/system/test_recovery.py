@@ -44,8 +44,9 @@ def restart_nodes(cluster: Cluster, node_types: list[str], option: str) -> None:
             for node_type in node_types for index, node in enumerate(cluster.description[node_type])}
     for pid in pids.values():
         os.kill(pid, signal.SIGSTOP)
-    for target in pids:
+    for target, pid in pids.items():
         cluster.apply_fault("restart", target, option)
+        assert pid not in cluster.list_pids(), "cluster.json names the new process as soon as the fault returns"
     cluster.wait_for_standbys()
 
 
