@@ -55,7 +55,7 @@ set(CPACK_DEBIAN_POMONA-ENGINE_PACKAGE_CONTROL_EXTRA
   ${CMAKE_CURRENT_SOURCE_DIR}/debian/engine/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/engine/prerm)
 
 set(CPACK_DEBIAN_POMONA-LAB_PACKAGE_NAME pomona-lab)
-set(CPACK_DEBIAN_POMONA-LAB_PACKAGE_RECOMMENDS pomona-engine)
 set(CPACK_DEBIAN_POMONA-LAB_DESCRIPTION "The lab: runs a cluster, injects faults and checks every packet.")
-set(CPACK_DEBIAN_POMONA-LAB_PACKAGE_DEPENDS "pomona (= ${PROJECT_VERSION}), ethtool, iproute2, nftables")
+set(CPACK_DEBIAN_POMONA-LAB_PACKAGE_DEPENDS
+  "pomona (= ${PROJECT_VERSION}), pomona-engine (= ${PROJECT_VERSION}), ethtool, iproute2, nftables")
 include(CPack)

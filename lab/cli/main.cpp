@@ -174,6 +174,7 @@ void add_run_commands(CLI::App& program, Arguments& arguments) {
   add_run_options(demo, arguments);
   demo.callback([&] {
     arguments.lab.scenario_text = size_demo_to_machine(arguments);
+    fmt::print("Half of the calls are direct. pomona-engine records or transcodes the others.\n");
     arguments.exit_code = run_scenario(load_options(arguments), arguments.report_paths);
   });
 }

@@ -110,8 +110,20 @@ TEST(ScenarioGenerator, DemoCallsFitWithoutTwoEnginesOnEveryMachine) {
   for (std::uint32_t core_count = 1; core_count <= 256; ++core_count) {
     const Scenario scenario = make_test_plan(make_demo_scenario(core_count, 32 << 20)).scenario;
     EXPECT_LE(make_test_plan(make_demo_scenario(core_count, 212'992)).scenario.traffic.calls, 2'000U);
-    EXPECT_GT((scenario.cluster.engines - 2) * scenario.cluster.engine_capacity[0], scenario.traffic.calls);
+    double engine_call_count = 0;
+    for (const TrafficMix& mix : scenario.traffic.mix) {
+      if (!mix.is_direct()) engine_call_count += mix.weight * scenario.traffic.calls;
+    }
+    EXPECT_GT((scenario.cluster.engines - 2) * scenario.cluster.engine_capacity[0], 1.1 * engine_call_count);
   }
+}
+
+TEST(ScenarioGenerator, DemoHasDirectRecordedAndTranscodedCalls) {
+  const Scenario scenario = make_test_plan(make_demo_scenario(2, 32 << 20)).scenario;
+  EXPECT_EQ(scenario.cluster.engine_type, EngineType::native);
+  EXPECT_TRUE(std::ranges::any_of(scenario.traffic.mix, &TrafficMix::is_direct));
+  EXPECT_TRUE(std::ranges::any_of(scenario.traffic.mix, &TrafficMix::record));
+  EXPECT_TRUE(std::ranges::any_of(scenario.traffic.mix, [](const TrafficMix& mix) { return !mix.peer_codec.empty(); }));
 }
 
 }  // namespace
