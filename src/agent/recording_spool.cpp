@@ -7,11 +7,14 @@
 #include <fstream>
 
 #include "audio/recording_space.hpp"
+#include "packet/pcap.hpp"
 #include "port/descriptor.hpp"
 
 namespace pomona::agent {
 namespace {
 
+using packet::PcapFileHeader;
+using packet::PcapRecordHeader;
 using port::check_system_call;
 using std::filesystem::path;
 
@@ -19,21 +22,6 @@ constexpr Duration kScanInterval = 250ms;
 // rtpengine keeps tmp/PREFIX + NAME.tmp open while it writes pcaps/NAME.pcap, and then renames it to
 // metadata/PREFIX + NAME.txt.
 constexpr std::string_view kMetadataPrefix = "rtpengine-meta-";
-
-struct PcapHeader {
-  std::uint32_t magic = 0xa1b2c3d4;
-  std::array<std::uint16_t, 2> version{2, 4};
-  std::array<std::uint32_t, 2> reserved{};
-  std::uint32_t max_record_size = 65535;
-  // LINKTYPE_RAW.
-  std::uint32_t link_type = 101;
-};
-
-struct PcapRecordHeader {
-  std::array<std::uint32_t, 2> time;
-  std::uint32_t size;
-  std::uint32_t original_size;
-};
 
 bool read_object(std::istream& file, auto& object) {
   return !file.read(reinterpret_cast<char*>(&object), sizeof(object)).fail();
@@ -56,7 +44,7 @@ void repair_pcap(const path& pcap_path) {
   const port::Descriptor file(
       check_system_call(open(pcap_path.c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC), "open the recording"));
   if (is_empty(pcap_path)) {
-    const PcapHeader header;
+    const PcapFileHeader header;
     check_system_call(static_cast<int>(write(file.get(), &header, sizeof(header))), "write the pcap header");
   } else if (std::ifstream input(pcap_path, std::ios::binary); const auto size = measure_complete_records(input)) {
     check_system_call(ftruncate(file.get(), static_cast<off_t>(*size)), "truncate the recording");
@@ -82,14 +70,15 @@ bool finish_recording(const path& directory, const path& metadata_path) {
 }  // namespace
 
 std::optional<std::int64_t> measure_complete_records(std::istream& file) {
-  PcapHeader header;
-  if (!read_object(file, header) || header.magic != PcapHeader().magic) return std::nullopt;
+  PcapFileHeader header;
+  if (!read_object(file, header) || header.magic != PcapFileHeader().magic) return std::nullopt;
   std::int64_t size = sizeof(header);
-  for (PcapRecordHeader record{}; read_object(file, record) && file.ignore(record.size).gcount() == record.size;) {
-    size += std::int64_t{sizeof(record)} + record.size;
+  for (PcapRecordHeader record{};
+       read_object(file, record) && file.ignore(record.captured_size).gcount() == record.captured_size;) {
+    size += std::int64_t{sizeof(record)} + record.captured_size;
   }
   // A longer remainder is damage in the middle of the file, and what follows it must not be deleted.
-  if (file.bad() || file.gcount() > PcapHeader().max_record_size) return std::nullopt;
+  if (file.bad() || file.gcount() > PcapFileHeader().max_packet_size) return std::nullopt;
   return size;
 }
 

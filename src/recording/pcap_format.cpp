@@ -7,28 +7,14 @@
 #include "common/payload_formats.hpp"
 #include "common/time.hpp"
 #include "engine/file_names.hpp"
+#include "packet/pcap.hpp"
 #include "packet/udp.hpp"
 
 namespace pomona::recording {
 namespace {
 
-// Both are in the writer's byte order, which the magic number shows.
-struct FileHeader {
-  std::uint32_t magic = 0xa1b2c3d4;
-  std::uint16_t major_version = 2;
-  std::uint16_t minor_version = 4;
-  std::array<std::uint32_t, 2> reserved{};
-  std::uint32_t max_packet_size = UINT16_MAX;
-  // LINKTYPE_RAW.
-  std::uint32_t link_type = 101;
-};
-
-struct RecordHeader {
-  std::uint32_t seconds;
-  std::uint32_t microseconds;
-  std::uint32_t captured_size;
-  std::uint32_t original_size;
-};
+using packet::PcapFileHeader;
+using packet::PcapRecordHeader;
 
 // An announcement omits the attributes beyond it, so that it stays a valid UDP datagram.
 constexpr std::size_t kMaxAnnouncementSize = 16 << 10;
@@ -39,19 +25,19 @@ std::string_view cut_at_line_end(std::string_view text) { return text.substr(0, 
 }  // namespace
 
 Bytes get_pcap_header() {
-  static constexpr FileHeader kHeader;
+  static constexpr PcapFileHeader kHeader;
   return {reinterpret_cast<const std::uint8_t*>(&kHeader), sizeof(kHeader)};
 }
 
 std::size_t get_record_size(std::size_t udp_payload_size) {
-  return sizeof(RecordHeader) + packet::kIpv4HeaderSize + packet::kUdpHeaderSize + udp_payload_size;
+  return sizeof(PcapRecordHeader) + packet::kIpv4HeaderSize + packet::kUdpHeaderSize + udp_payload_size;
 }
 
 void write_record(std::uint8_t* output, std::chrono::system_clock::time_point time, Endpoint source,
                   Endpoint destination, Bytes udp_payload) {
-  const auto size = static_cast<std::uint32_t>(get_record_size(udp_payload.size()) - sizeof(RecordHeader));
-  const RecordHeader header{static_cast<std::uint32_t>(time.time_since_epoch() / 1s),
-                            static_cast<std::uint32_t>(time.time_since_epoch() % 1s / 1us), size, size};
+  const auto size = static_cast<std::uint32_t>(get_record_size(udp_payload.size()) - sizeof(PcapRecordHeader));
+  const PcapRecordHeader header{static_cast<std::uint32_t>(time.time_since_epoch() / 1s),
+                                static_cast<std::uint32_t>(time.time_since_epoch() % 1s / 1us), size, size};
   std::memcpy(output, &header, sizeof(header));
   output = packet::write_ipv4_header(output + sizeof(header), {source.address, destination.address},
                                      size - packet::kIpv4HeaderSize);
@@ -64,8 +50,8 @@ bool visit_packets(Bytes file, absl::FunctionRef<void(Bytes)> visit_packet) {
 
 bool visit_timed_packets(Bytes file, absl::FunctionRef<void(std::chrono::microseconds, Bytes)> visit_packet) {
   if (!to_string_view(file).starts_with(to_string_view(get_pcap_header()))) return false;
-  RecordHeader header{};
-  for (file = file.subspan(sizeof(FileHeader)); file.size() >= sizeof(header);
+  PcapRecordHeader header{};
+  for (file = file.subspan(sizeof(PcapFileHeader)); file.size() >= sizeof(header);
        file = file.subspan(sizeof(header) + header.captured_size)) {
     std::memcpy(&header, file.data(), sizeof(header));
     if (header.captured_size > file.size() - sizeof(header)) return false;
