@@ -60,7 +60,7 @@ function renderAlerts(alerts) {
 function listAlerts(status) {
   return [
     status.role === "table_lost" && ["bad", "Too few voters answer to elect an active. See: pomona ctl recover --help"],
-    status.role === "active" && status.standbys.length === 0 && ["bad", "No confirmed standby: new calls are refused."],
+    status.role === "active" && status.standbys.length === 0 && ["bad", "No standby is ready to take over."],
     status.unpinned_call_count > 0 && ["bad", `${formatNumber(status.unpinned_call_count)} calls have no engine.`],
     status.disk_error && ["warning", `This relay cannot store its vote or its journal: ${status.disk_error}`],
     !status.quorum.survives.any_host && ["warning", "The loss of one host can stop the group."],
