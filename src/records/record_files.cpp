@@ -61,8 +61,8 @@ Segments list_segments(const fs::path& directory) {
 }
 
 // Removes the oldest segments, but not `current_number`, until `added_size` bytes fit.
-void make_room(const FileConfig& config, const Segments& segments, std::uint64_t current_number,
-               std::uint64_t added_size) {
+void remove_old_segments(const FileConfig& config, const Segments& segments, std::uint64_t current_number,
+                         std::uint64_t added_size) {
   std::uint64_t total_size = added_size;
   std::uint64_t removable_size = 0;
   for (const auto& [number, size] : segments) {
@@ -77,9 +77,9 @@ void make_room(const FileConfig& config, const Segments& segments, std::uint64_t
   }
   std::uint64_t removed_size = 0;
   for (const auto& [number, size] : segments) {
-    const bool has_room =
+    const bool has_space =
         total_size - removed_size <= config.max_size && space.available + removed_size >= required_size;
-    if (has_room || number == current_number) return;
+    if (has_space || number == current_number) return;
     for (const std::string_view extension : {kLinesExtension, kIndexExtension}) {
       fs::remove(get_path(config.directory, number, extension));
     }
@@ -163,7 +163,7 @@ std::size_t append_records(const FileConfig& config, std::span<const Record> rec
     lines.append(record.json).push_back('\n');
     if (size + get_added_size() >= segment_size) break;
   }
-  make_room(config, segments, number, get_added_size());
+  remove_old_segments(config, segments, number, get_added_size());
 
   const port::Descriptor index = open_file(get_path(config.directory, number, kIndexExtension));
   const port::Descriptor file = open_file(get_path(config.directory, number, kLinesExtension));

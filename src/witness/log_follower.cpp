@@ -114,8 +114,8 @@ TimePoint LogFollower::poll(TimePoint now) {
   for (auto& [key, group] : groups_) {
     group->replica.apply_committed_entries();
     next_time = std::min(next_time, group->replica.poll_journal(now));
-    const bool has_news = !group->replica.is_loading() && group->replica.get_journal_report() != group->report;
-    if (has_news || group->replica.has_sendable_chunk()) next_time = now;
+    const bool has_new_report = !group->replica.is_loading() && group->replica.get_journal_report() != group->report;
+    if (has_new_report || group->replica.has_sendable_chunk()) next_time = now;
   }
   return next_time;
 }

@@ -35,17 +35,17 @@ struct GroupModel {
     for (auto& [index, link] : links)
       link.load = link.load < 1 && link.offer.quota() == 0 ? 0 : link.load * (1 - ending_fraction);
     const double requested = std::max(target_load - get_load(), 0.0);
-    const double admitted = std::clamp(sum_room(1) - get_reserve(), 0.0, requested);
+    const double admitted = std::clamp(sum_free_capacity(1) - get_reserve(), 0.0, requested);
     double utilization = 0;
     for (int bit = 1; bit <= 24; ++bit) {
-      if (sum_room(utilization + std::ldexp(1, -bit)) <= admitted) utilization += std::ldexp(1, -bit);
+      if (sum_free_capacity(utilization + std::ldexp(1, -bit)) <= admitted) utilization += std::ldexp(1, -bit);
     }
     for (auto& [index, link] : links) link.load = std::max(link.load, utilization * link.offer.quota());
     return requested - admitted;
   }
 
   // Returns the load that can be added without raising any engine above `utilization`.
-  double sum_room(double utilization) const {
+  double sum_free_capacity(double utilization) const {
     double room = 0;
     for (const auto& [index, link] : links) room += std::max(utilization * link.offer.quota() - link.load, 0.0);
     return room;

@@ -95,7 +95,8 @@ TEST(Pool, RollingRestartRestoresEveryQuota) {
   pool.run_ramp(loads, 10s);
   for (std::size_t count = 0; count < 8; ++count) {
     pool.kill_engine(count % 4);
-    for (const GroupModel& group : pool.groups) ASSERT_GT(group.get_load() + group.sum_room(1), group.target_load);
+    for (const GroupModel& group : pool.groups)
+      ASSERT_GT(group.get_load() + group.sum_free_capacity(1), group.target_load);
     pool.start_engine(count % 4, 100 + count);
     pool.run_ramp(loads, 300ms);
     ASSERT_EQ(pool.run_ramp(loads, 1s).peak_refused_load, 0);

@@ -122,7 +122,7 @@ TEST_F(RecordFiles, LeavesATenthOfASmallFileSystemFree) {
   EXPECT_GE(get_free_size() + 2 * kPageSize, 60U << 10);
   EXPECT_THAT(find_numbers("700"), ElementsAre(0));
 
-  // Removing the other segments would not make room, so they stay.
+  // Removing the other segments would not free enough space, so they stay.
   fs::remove_all(config.directory);
   append_all(std::vector(40, make_record("a")));
   const fs::path filler_path = directory.write_file("filler", std::string(get_free_size(), 'x'));
