@@ -1,6 +1,6 @@
 /*
- * Claims of one SBC endpoint by the calls of several groups (docs/fleet.md). The home group holds a compare-and-swap
- * register. A call's number is that of its claim.
+ * Claims of one SBC endpoint by the calls of several groups (docs/design/claims.md). The home group holds a
+ * compare-and-swap register. A call's number is that of its claim.
  *
  * Each group is one linearizable table, so a takeover only ends pending claims and repeats messages. A message is a bit
  * that is never cleared, which covers loss, duplication and reordering. Any teardown may be lost. There is no clock.

@@ -1,6 +1,6 @@
 /*
- * The change of voters (docs/failover.md). The view names its voters, and the active replaces voter 0 by voter 3 through
- * a joint view.
+ * The change of voters (docs/design/elections.md). The view names its voters, and the active replaces voter 0 by voter
+ * 3 through a joint view.
  *
  * As in voters.pml, there is no clock: a grant expires when a rival's promise needs it to.
  *

@@ -1,6 +1,6 @@
 /*
- * The voters' journals (docs/failover.md). The view lists a majority of them. Any relay may win an epoch; one that is
- * not listed first fetches the log of one that is, or, once all of those are lost, the newest disk copy.
+ * The voters' journals (docs/design/elections.md). The view lists a majority of them. Any relay may win an epoch; one
+ * that is not listed first fetches the log of one that is, or, once all of those are lost, the newest disk copy.
  *
  * The register of views is one atomic variable; voters.pml checks that. A replaced active continues until it learns
  * the new epoch. A restart keeps the journal. A power loss leaves a prefix of it, under a new identifier.

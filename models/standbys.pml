@@ -1,6 +1,6 @@
 /*
- * The listing of standbys (docs/failover.md), with three relays. The register of voters.pml is one compare-and-swap
- * (CAS) here, and only listed relays take over; journal.pml has the others.
+ * The listing of standbys (docs/design/elections.md), with three relays. The register of voters.pml is one
+ * compare-and-swap (CAS) here, and only listed relays take over; journal.pml has the others.
  *
  * Each relay has a coordinator and a control thread, joined by an ordered queue of assignments. Any step may be delayed
  * without limit, which covers pauses, crashes, partitions, false suspicions and a late CAS. There is no lease.

@@ -1,5 +1,5 @@
 /*
- * The choice of the active (docs/failover.md): two relays propose views to three voters, which may lose their
+ * The choice of the active (docs/design/elections.md): two relays propose views to three voters, which may lose their
  * disks. joint_voters.pml checks the change of voters.
  *
  * Any step may be delayed without limit, which covers pauses, crashes, partitions and false suspicions. A request and

@@ -1,4 +1,4 @@
-// A scenario file's content. Members have the names, units and defaults of the file's keys (see docs/lab.md).
+// A scenario file's content. Members have the names, units and defaults of the file's keys (see docs/testing/lab.md).
 #pragma once
 
 #include <cstdint>

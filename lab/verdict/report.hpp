@@ -1,4 +1,4 @@
-// The result of a run. Members have the names and units of the report's JSON keys (see docs/checker.md).
+// The result of a run. Members have the names and units of the report's JSON keys (see docs/testing/checker.md).
 #pragma once
 
 #include <boost/describe/class.hpp>

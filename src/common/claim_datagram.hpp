@@ -1,4 +1,4 @@
-// The envelope of the datagrams between groups (docs/fleet.md).
+// The envelope of the datagrams between groups (docs/design/claims.md).
 #pragma once
 
 #include <boost/endian/conversion.hpp>

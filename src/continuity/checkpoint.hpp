@@ -1,4 +1,4 @@
-// A committed bound on the sequence numbers and timestamps that a stream may have sent. See docs/media.md.
+// A committed bound on the sequence numbers and timestamps that a stream may have sent. See docs/design/continuity.md.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// Rewrites the RTP of successive engine sources into one stream that only moves forward. See docs/media.md.
+// Rewrites the RTP of successive engine sources into one stream that only moves forward. See docs/design/continuity.md.
 #pragma once
 
 #include "common/payload_type_table.hpp"

@@ -1,4 +1,4 @@
-// The control thread's state machine (docs/architecture.md). No I/O and no clock.
+// The control thread's state machine (docs/design/architecture.md). No I/O and no clock.
 #pragma once
 
 #include <deque>

@@ -1,5 +1,5 @@
 // Detects a NIC receive queue that has stopped. Peers answer its requests from many source ports, which the NIC's hash
-// spreads over all queues. See docs/media.md.
+// spreads over all queues. See docs/design/data-plane.md.
 #pragma once
 
 #include "dataplane/link_monitor.hpp"

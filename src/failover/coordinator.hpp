@@ -1,4 +1,4 @@
-// Decides which relay of a group is active and which are standbys (docs/failover.md). No I/O and no clock.
+// Decides which relay of a group is active and which are standbys (docs/design/elections.md). No I/O and no clock.
 #pragma once
 
 #include <optional>

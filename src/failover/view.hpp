@@ -1,4 +1,4 @@
-// The value of a group's register: its active, its standbys, its voters and their journals (docs/failover.md).
+// The value of a group's register: its active, its standbys, its voters and their journals (docs/design/elections.md).
 #pragma once
 
 #include <compare>

@@ -1,4 +1,4 @@
-// One group's part in the claims of SBC endpoints (docs/fleet.md, models/claims.pml). No I/O and no clock.
+// One group's part in the claims of SBC endpoints (docs/design/claims.md, models/claims.pml). No I/O and no clock.
 #pragma once
 
 #include "fleet/pending_legs.hpp"

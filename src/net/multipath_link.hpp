@@ -1,5 +1,5 @@
 // One ordered stream of messages in each direction, over a connection and, when that stalls, over datagrams on a second
-// network. docs/engine-protocol.md gives the formats. No I/O and no clock.
+// network. docs/design/engine-protocol.md gives the formats. No I/O and no clock.
 #pragma once
 
 #include <array>

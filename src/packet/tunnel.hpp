@@ -1,4 +1,4 @@
-// The header of every UDP payload between a relay and an engine. docs/network.md gives the layout.
+// The header of every UDP payload between a relay and an engine. docs/design/data-plane.md gives the layout.
 #pragma once
 
 #include "common/bytes.hpp"

@@ -10,7 +10,7 @@
 
 namespace pomona::placement {
 
-// Keeps a call that makes its engine fail from being re-pinned to every engine in turn (docs/architecture.md).
+// Keeps a call that makes its engine fail from being re-pinned to every engine in turn (docs/design/placement.md).
 //
 // A call is isolated once it has left a failed engine, and its next engine fails within kProbationTime. Isolated calls
 // form cohorts. An engine runs one cohort at a time, and each further failure halves that cohort. This state is not

@@ -1,4 +1,4 @@
-// The kernel's part of an XDP port. See docs/network.md.
+// The kernel's part of an XDP port. See docs/design/data-plane.md.
 #include "port/xdp_admission.hpp"
 
 using namespace pomona::port;

@@ -1,4 +1,4 @@
-// Primary-backup replication of a log of opaque entries (docs/failover.md). No I/O and no clock.
+// Primary-backup replication of a log of opaque entries (docs/design/elections.md). No I/O and no clock.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The replicated state of the claims between groups (docs/fleet.md).
+// The replicated state of the claims between groups (docs/design/claims.md).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

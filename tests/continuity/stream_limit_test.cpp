@@ -1,4 +1,4 @@
-// The bounds of the limits that docs/guarantees.md states for streams.
+// The bounds of the limits that docs/design/limits.md states for streams.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-// The simulation's checker accepts a long sequence step only under the limit in docs/media.md.
+// The simulation's checker accepts a long sequence step only under the limit in docs/design/limits.md.
 #include <gtest/gtest.h>
 
 #include "tests/simulation/checker.hpp"

@@ -55,8 +55,8 @@ void ContinuityChecker::check_sequence_step(const SentPacket& previous, const Se
                                             const UncommittedDurationGetter& get_uncommitted_duration) const {
   const std::uint16_t step = packet.header.sequence_number - previous.header.sequence_number;
   const Duration elapsed = packet.time - previous.time;
-  // The limit in docs/media.md: if relay and engine are both gone after a long outage, no node knows what they sent.
-  // The step then allows for an audio and an event packet per ptime.
+  // The limit in docs/design/limits.md: if relay and engine are both gone after a long outage, no node knows what
+  // they sent. The step then allows for an audio and an event packet per ptime.
   const bool is_history_lost =
       elapsed > 20s && packet.epoch != previous.epoch && packet.tag.sender != previous.tag.sender;
   std::int64_t max_step = kMaxSequenceStep;

@@ -1,6 +1,6 @@
 """Sends the same generated calls through Pomona and through a plain rtpengine, and compares what arrives.
 
-POMONA_DIFFERENTIAL_SEEDS=FIRST-LAST selects other seeds. docs/ng.md lists the differences that are allowed.
+POMONA_DIFFERENTIAL_SEEDS=FIRST-LAST selects other seeds. docs/from-rtpengine.md lists the allowed differences.
 """
 
 import os

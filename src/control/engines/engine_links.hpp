@@ -23,8 +23,8 @@ struct SessionFailure {
   std::string reason;
 };
 
-// The relay's side of the engines' control connections (docs/engine-protocol.md): registration on every relay, and on
-// the active activation, liveness and quotas.
+// The relay's side of the engines' control connections (docs/design/engine-protocol.md): registration on every relay,
+// and on the active activation, liveness and quotas.
 class EngineLinks {
  public:
   EngineLinks(const Config& config, ReplicatedTable& state, EngineOutbox& outbox, Effects& effects)

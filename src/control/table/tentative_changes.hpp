@@ -8,7 +8,7 @@
 
 namespace pomona::control {
 
-// On the active, for one epoch: decides the changes that an engine can refuse (docs/architecture.md).
+// On the active, for one epoch: decides the changes that an engine can refuse (docs/design/architecture.md).
 //
 // Such a change is logged together with its undo record. No response describes it until the entry that accepts it has
 // committed. So a rule that still has an undo record has never been acknowledged, and any active may revert it.
