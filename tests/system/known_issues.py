@@ -1,4 +1,4 @@
-"""Marks the tests of open bugs. README.md lists each under "Known issues"."""
+"""Marks the tests of open bugs. docs/known-issues.md or docs/agent.md lists each."""
 
 import pytest
 
