@@ -306,3 +306,36 @@ the tables above omit. Nothing was run, and the weaker ones were not restored in
 | The zombie test's ARP cache never changes | Justified by the virtual MAC. It now also limits the loss to 0.5 s of a 3 s pause |
 | The tests of MAC adoption and of forwarding without a lease are removed; the selective neighbor test turns the virtual MAC off | Justified: the first two mechanisms are gone, and the third test keeps its assertions |
 | On 32 CPUs, SIPp's audio threads have 12 instead of 8 | Justified: they run the kernel forwarding in their system calls. The lab has 16 instead of 20, and that commit changed no load or limit |
+
+# Review of release 0.3.0
+
+The subject was the code from be5dbd4 on: about 25,000 added lines in `src/`, `lab/` and `tools/`, and 20,000 in tests and benchmarks. It was checked for style, vocabulary and duplicates,
+and not as a hunt for defects. I had written none of it.
+
+## Method
+
+- **Read:** `src/records`, `src/recording`, the converter, routes and sessions of `src/service`, the journal and vote files of `src/witness`, the claimant and membership of `src/fleet`,
+  most of `src/replication/journal.cpp`, and the new parts of `src/ctl`. That is about a sixth of the added product code.
+- **Scanned by script, all of it:** everyday words in names and comments, function names without a verb, functions above 55 lines, names that nothing uses, headers that nothing includes,
+  Python helpers of the same name, and words of the removed designs (etcd, the merge).
+- A token-based duplicate detector reported 49 pairs, 47 of them alike in shape only. The other two are the overrides of one interface. As in the first review, it found none of the real duplicates, whose names differed.
+
+The code that was read follows the style reference: protocol logic takes `now` and returns effects, identifiers have types, queues are bounded, and errors name the field and the value.
+
+## Fixed
+
+| Finding | Fix |
+|---|---|
+| The status page said that a group without a standby refuses new calls, and so did three pages of the manual. Since the journals, that holds only at feature level 0 | The page says that no standby is ready |
+| `continuity/mapping_shift.hpp` served the merge, and nothing included it. The compiler and clang-tidy never see such a header | Deleted |
+| The pcap headers were defined in the agent and again in the recorder, with other member names | `packet/pcap.hpp` |
+| `make_room`, `has_news`, `sum_room` | `remove_old_segments`, `has_new_report`, `sum_free_capacity` |
+
+## Left as it is
+
+- `control/calls/call_service.cpp` has over 600 lines, and `Stream::translate_event` 75. Both were being changed for defects at the time.
+- `RuleTable::apply_command` and `add_ctl_command` have over 70 lines. Each is one table of cases.
+- The system tests define `make_audio` three times and `connect_call` over ng four times, with other parameters. Each has three to five lines, and merging them would have touched a dozen files of real-time tests.
+- `records/record_json.cpp` has a JSON writer of its own, because Boost.JSON prints 4.4 as `4.4E0`.
+- The recorder, the record files and the journal each have a loop around `pwrite`. They differ in what a failure must leave behind: a whole packet, a whole line, or nothing confirmed.
+- The journal's and the agent's log events, such as `journal_on_disk` and `registration_rejected`, are not all in the manual. Each line carries its reason.
