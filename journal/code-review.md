@@ -338,4 +338,4 @@ The code that was read follows the style reference: protocol logic takes `now` a
 - The system tests define `make_audio` three times and `connect_call` over ng four times, with other parameters. Each has three to five lines, and merging them would have touched a dozen files of real-time tests.
 - `records/record_json.cpp` has a JSON writer of its own, because Boost.JSON prints 4.4 as `4.4E0`.
 - The recorder, the record files and the journal each have a loop around `pwrite`. They differ in what a failure must leave behind: a whole packet, a whole line, or nothing confirmed.
-- The journal's and the agent's log events, such as `journal_on_disk` and `registration_rejected`, are not all in the manual. Each line carries its reason.
+- The log events of the engines and the guard, such as `registration_rejected`, are not all in the manual. Each error carries its reason.
