@@ -99,7 +99,9 @@ std::optional<RegisterValue> read_register(const GroupState& state, const LinkPr
     return std::nullopt;
   }
   for (const auto& [id, link] : state.links) {
-    if (link.is_configured && has_promised(link)) value.founders.push_back(link.get_voter());
+    // A voter that is being removed may have the only intact journal. It leaves by an ordinary change afterwards.
+    const bool is_member = link.is_configured || (latest != nullptr && latest->voters.contains(id));
+    if (is_member && has_promised(link)) value.founders.push_back(link.get_voter());
   }
   return value;
 }

@@ -73,6 +73,22 @@ TEST_F(VoterChangeTest, SuccessorCompletesAChangeThatTheActiveHasBegun) {
   EXPECT_EQ(count_voters(), 3U);
 }
 
+// Relay 2 keeps the only vote of the new voters, and its journal is behind.
+TEST_F(VoterChangeTest, FoundingTakesTheLogOfAVoterThatIsBeingRemoved) {
+  links[0][2].is_stream_stalled = true;
+  advance_time(200ms);
+  ASSERT_FALSE(has_listed_journal(2));
+  for (SimulatedDisk& disk : disks) disk.sync_delay = 5ms;
+  configure_voters({3, 4}, false);
+  ASSERT_LT(wait_until([&] { return disks[2].load_vote().view->voters.is_joint(); }), 100ms);
+  for (const int index : {0, 1}) replace_disk(index);
+  links[0][2].is_stream_stalled = false;
+  configure_voters({3, 4}, false);
+  EXPECT_LT(wait_until([&] { return is_settled() && count_voters() == 3; }), 1s);
+  EXPECT_GT(chosen_view.epoch, Epoch{256});
+  EXPECT_EQ(lost_value_count, 0U);
+}
+
 TEST_F(VoterChangeTest, VotersWithNewDisksAreReplacedInTurnWithoutInterruptingTheLease) {
   for (int index = 1; index < get_node_count(); ++index) {
     replace_disk(index);
