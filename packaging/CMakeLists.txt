@@ -43,7 +43,7 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 
 set(CPACK_DEBIAN_POMONA_PACKAGE_NAME pomona)
 set(CPACK_DEBIAN_POMONA_DESCRIPTION "Carries live RTP calls through the failure of a relay or a media engine.")
-set(CPACK_DEBIAN_POMONA_PACKAGE_DEPENDS "adduser, procps")
+set(CPACK_DEBIAN_POMONA_PACKAGE_DEPENDS "adduser, openssl, procps")
 set(CPACK_DEBIAN_POMONA_PACKAGE_CONTROL_EXTRA
   ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
 

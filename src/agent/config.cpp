@@ -1,6 +1,7 @@
 #include "agent/config.hpp"
 
 #include "engine/config_reader.hpp"
+#include "port/host_addresses.hpp"
 
 namespace pomona::agent {
 
@@ -25,6 +26,13 @@ Config read_config(const config::Table& root) {
   }
   if (root.contains("witness")) witness_server = witness::read_server_config(root);
   return result;
+}
+
+std::vector<std::string> find_host_faults(const Config& config) {
+  std::vector<std::string> faults = witness::find_host_faults(config.witness_server.value_or(witness::ServerConfig{}));
+  const Result<> result = port::check_bind_address("media_address", config.engine.media_address);
+  if (!result) faults.push_back(result.error());
+  return faults;
 }
 
 }  // namespace pomona::agent

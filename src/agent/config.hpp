@@ -24,4 +24,7 @@ struct Config {
 
 Config read_config(const config::Table& root);
 
+// Returns why the agent would not start on this host.
+std::vector<std::string> find_host_faults(const Config& config);
+
 }  // namespace pomona::agent

@@ -1,18 +1,14 @@
 #include "agent/host_network.hpp"
 
-#include <ifaddrs.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <netinet/in.h>
 
 #include "port/descriptor.hpp"
+#include "port/host_addresses.hpp"
 
 namespace pomona::agent {
 namespace {
-
-std::uint32_t get_address(const sockaddr* address) {
-  return ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr);
-}
 
 struct Attribute {
   rtattr header;
@@ -33,16 +29,8 @@ Attribute make_attribute(std::uint16_t type, Ipv4Address address) {
 }  // namespace
 
 int find_interface_with_address(Ipv4Address address) {
-  ifaddrs* first_entry = nullptr;
-  port::check_system_call(getifaddrs(&first_entry), "list the host's addresses");
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list(first_entry, freeifaddrs);
-  for (const ifaddrs* entry = first_entry; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
-    // A loopback interface has every address of its prefix.
-    const std::uint32_t mask = (entry->ifa_flags & IFF_LOOPBACK) != 0 ? get_address(entry->ifa_netmask) : ~0U;
-    if (((get_address(entry->ifa_addr) ^ to_underlying(address)) & mask) == 0) {
-      return static_cast<int>(if_nametoindex(entry->ifa_name));
-    }
+  if (const std::optional<std::string> name = port::find_address_interface(address)) {
+    return static_cast<int>(if_nametoindex(name->c_str()));
   }
   throw std::system_error(EADDRNOTAVAIL, std::generic_category(), "no interface has the address " + to_string(address));
 }

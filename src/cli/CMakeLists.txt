@@ -1,4 +1,4 @@
-pomona_add_program(pomona pomona_allocator pomona_agent pomona_ctl pomona_guard pomona_relay)
+pomona_add_program(pomona pomona_allocator pomona_agent pomona_ctl pomona_guard pomona_install pomona_relay)
 
 # With glibc's allocator, the control thread saturates below 50,000 setups/s (journal/relay-threads.md).
 add_library(pomona_allocator INTERFACE)

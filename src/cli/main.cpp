@@ -1,15 +1,13 @@
 #include <CLI/CLI.hpp>
 
 #include "agent/command.hpp"
-#include "agent/config.hpp"
 #include "ctl/command.hpp"
 #include "guard/command.hpp"
-#include "guard/guard_config.hpp"
+#include "install/command.hpp"
+#include "install/installer.hpp"
 #include "relay/command.hpp"
 #include "relay/import_command.hpp"
-#include "relay/relay_config.hpp"
 #include "witness/command.hpp"
-#include "witness/config.hpp"
 
 namespace pomona {
 namespace {
@@ -21,31 +19,36 @@ std::string detect_config_type(const std::string& text) {
     if (root.contains("interfaces")) type = "guard";
     if (root.contains("witness") && !root.contains("id")) type = "witness";
     if (root.contains("capacity") || root.contains("rtpengine")) type = "agent";
+    if (root.contains("credentials") || root.contains("hosts")) type = "group";
   });
   return type;
 }
 
-void check_config(const std::string& path, std::string type) {
-  const Result<> result = config::load_file(path).and_then([&](const std::string& text) {
-    if (type.empty()) type = detect_config_type(text);
-    if (type == "guard") return config::visit_text(text, path, guard::read_guard_config);
-    if (type == "witness") return config::visit_text(text, path, witness::read_config);
-    if (type == "agent") return config::visit_text(text, path, agent::read_config);
-    return relay::parse_relay_config(text, path).map([&](const relay::RelayConfig& config) {
-      for (const std::string& warning : config.warnings) fmt::print(stderr, "{}: warning: {}\n", path, warning);
-    });
-  });
-  get_value_or_throw(result);
-  fmt::print("{}: valid {} configuration\n", path, type);
+void check_config(const std::string& path, std::string type, bool is_strict) {
+  const std::string text = get_value_or_throw(config::load_file(path));
+  if (type.empty()) type = detect_config_type(text);
+  const auto [faults, warnings] = type == "group"
+                                      ? install::check_group(get_value_or_throw(install::parse_group_file(text, path)),
+                                                             std::filesystem::absolute(path).parent_path())
+                                      : install::check_service_file(type, path);
+  for (const std::string& warning : warnings) fmt::print(stderr, "{}: warning: {}\n", path, warning);
+  for (const std::string& fault : faults) fmt::print(stderr, "{}: on this host: {}\n", path, fault);
+  if (is_strict && !faults.empty()) throw std::runtime_error(fmt::format("{}: would not work on this host", path));
+  fmt::print("{}: valid {} configuration{}\n", path, type,
+             faults.empty() ? "" : ", but it would not work on this host");
 }
 
 void add_check_config_command(CLI::App& app) {
-  CLI::App* command = app.add_subcommand("check-config", "Report every mistake in a configuration file");
+  CLI::App* command = app.add_subcommand(
+      "check-config", "Report every mistake in a configuration file, and what would break it on this host");
   const CLI::Option* file =
       command->add_option("file,-c,--config", "Configuration file")->type_name("FILE")->required();
   const CLI::Option* type = command->add_option("--type", "What the file configures; by default, its keys decide")
-                                ->check(CLI::IsMember({"relay", "agent", "guard", "witness"}));
-  command->callback([file, type] { check_config(file->as<std::string>(), type->as<std::string>()); });
+                                ->check(CLI::IsMember({"group", "relay", "agent", "guard", "witness"}));
+  const CLI::Option* strict =
+      command->add_flag("--strict")->description("Also fail if the file would not work on this host");
+  command->callback(
+      [file, type, strict] { check_config(file->as<std::string>(), type->as<std::string>(), strict->count() > 0); });
 }
 
 // CLI11 reports a misspelled subcommand as a missing one, and lists no alternatives.
@@ -72,6 +75,7 @@ const char* malloc_conf = "background_thread:true,max_background_threads:1";
 int main(int argc, char** argv) {
   CLI::App app("Highly available voice relay", "pomona");
   app.set_version_flag("--version", "pomona " POMONA_VERSION);
+  pomona::install::add_install_commands(app);
   pomona::relay::add_relay_command(app);
   pomona::guard::add_guard_command(app);
   pomona::agent::add_agent_command(app);

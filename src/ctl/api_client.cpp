@@ -28,7 +28,9 @@ std::string load_token(const ClientOptions& options) {
                           ? options.token
                           : get_value_or_throw(config::load_trimmed_file(options.token_file), "--token-file");
   absl::StripAsciiWhitespace(&token);
-  if (token.empty()) throw std::runtime_error("no API token: pass --token-file or set POMONA_TOKEN");
+  if (token.empty())
+    throw std::runtime_error(
+        "no API token: pass --token-file or set POMONA_TOKEN, or run this as root on a relay's host");
   if (!std::ranges::all_of(token, absl::ascii_isgraph))
     throw std::runtime_error("the API token must be one word of ASCII characters");
   return token;
@@ -89,6 +91,19 @@ net::Url select_relay(const std::vector<net::Url>& relays, std::string_view sour
 }
 
 }  // namespace
+
+ClientOptions apply_client_file(ClientOptions options, const std::string& path) {
+  const bool names_server =
+      options.urls != ClientOptions().urls || !options.token.empty() || !options.token_file.empty();
+  if (std::error_code error; names_server || !std::filesystem::exists(path, error)) return options;
+  return get_value_or_throw(config::read_file(path, [&](const config::Table& root) {
+    options.urls = root.get_string("url", config::kRequired);
+    options.token_file = root.get_path("token_file");
+    const std::string ca_file = root.get_path("ca_file");
+    if (options.ca_file.empty()) options.ca_file = ca_file;
+    return options;
+  }));
+}
 
 ApiClient::ApiClient(const ClientOptions& options)
     : http_options_{.tls = {.ca_file = options.ca_file}},

@@ -17,6 +17,10 @@ struct ClientOptions {
   std::uint32_t timeout_s = 10;
 };
 
+// Returns `options` unless they have neither a URL nor a token, and `path` names a file that supplies both. Throws
+// std::runtime_error.
+ClientOptions apply_client_file(ClientOptions options, const std::string& path);
+
 // A relay has answered 400.
 struct InvalidRequestError : std::runtime_error {
   using std::runtime_error::runtime_error;

@@ -18,6 +18,8 @@ namespace json = boost::json;
 
 constexpr std::size_t kPageSize = 1000;
 constexpr Duration kPollInterval = 100ms;
+// `pomona join` writes it on a relay's host.
+constexpr const char* kClientFilePath = "/etc/pomona/ctl.toml";
 
 struct Options {
   ClientOptions client;
@@ -218,6 +220,7 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
   const auto options = std::make_shared<Options>();
   const auto add_action = [&](CLI::App* parent, const char* name, const char* description, Action action) {
     return parent->add_subcommand(name, description)->callback([options, action, &output] {
+      options->client = apply_client_file(options->client, kClientFilePath);
       const Output result = action(*options);
       output << (options->prints_json ? json::serialize(result.document) + '\n' : result.text);
       if (!result.error.empty()) throw std::runtime_error(result.error);
@@ -236,6 +239,8 @@ void add_ctl_command(CLI::App& app, std::ostream& output) {
   wait->add_option("--voters", options->readiness.min_voter_count, "Minimum number of relays and witnesses that vote")
       ->check(CLI::Range(0, 255))
       ->capture_default_str();
+  wait->add_option("--max-voters", options->readiness.max_voter_count, "Their maximum number, after a removal")
+      ->check(CLI::Range(1, 255));
   wait->add_option("--engines", options->readiness.min_engine_count, "Minimum number of engines that are up")
       ->check(CLI::Range(0, 65535))
       ->capture_default_str();

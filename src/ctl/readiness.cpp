@@ -33,6 +33,9 @@ Result<> check_readiness(const ReadinessOptions& options, const json::value& sta
   if (count_voters("voting") < options.min_voter_count) {
     return make_error("{} voters are voting, expected {}", count_voters("voting"), options.min_voter_count);
   }
+  if (count_voters("voting") > options.max_voter_count) {
+    return make_error("{} voters are voting, expected at most {}", count_voters("voting"), options.max_voter_count);
+  }
   // Release 0.2.0 reports no level.
   const json::value* level = status.as_object().if_contains("feature_level");
   if (const auto value = level != nullptr ? level->to_number<std::size_t>() : 0; value < options.min_feature_level) {

@@ -11,6 +11,7 @@ struct ReadinessOptions {
   std::size_t min_engine_count = 1;
   std::size_t min_feature_level = 0;
   std::size_t min_voter_count = 0;
+  std::size_t max_voter_count = SIZE_MAX;
 };
 
 // Returns an error that names what the group lacks, according to its active's `status`.

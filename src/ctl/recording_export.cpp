@@ -1,15 +1,10 @@
 #include "ctl/recording_export.hpp"
 
-#include <spawn.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
 #include <boost/json/serialize.hpp>
-#include <cstring>
 #include <optional>
 #include <thread>
 
-#include "common/result.hpp"
+#include "common/program.hpp"
 #include "common/time.hpp"
 #include "ctl/views.hpp"
 
@@ -19,7 +14,6 @@ namespace {
 namespace fs = std::filesystem;
 namespace json = boost::json;
 
-constexpr const char* kEngineProgram = "pomona-engine";
 // Exceeds the time that an engine takes to write a packet, or to finish a file after the hang-up.
 constexpr Duration kWriteDelay = 1s;
 
@@ -39,22 +33,6 @@ std::optional<fs::path> find_part(const json::value& part, const ExportOptions& 
     return fs::is_regular_file(candidate, ignored);
   });
   return found != candidates.end() ? std::optional(fs::absolute(*found)) : std::nullopt;
-}
-
-// Prefers the engine that is installed beside this program.
-void run_engine(std::vector<std::string> arguments) {
-  const fs::path sibling = fs::read_symlink("/proc/self/exe").replace_filename(kEngineProgram);
-  std::string program = fs::exists(sibling) ? sibling.string() : kEngineProgram;
-  std::vector<char*> pointers{program.data()};
-  for (std::string& argument : arguments) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
-  pid_t pid = 0;
-  if (const int error = posix_spawnp(&pid, program.c_str(), nullptr, nullptr, pointers.data(), environ); error != 0) {
-    throw std::runtime_error(fmt::format("cannot run {}, which decodes recordings; install its package: {}",
-                                         kEngineProgram, std::strerror(error)));
-  }
-  int status = 0;
-  if (waitpid(pid, &status, 0) != pid || status != 0) throw std::runtime_error("the recording was not exported");
 }
 
 }  // namespace
@@ -96,7 +74,11 @@ void export_recording(const json::value& call, const ExportOptions& options) {
   if (options.allows_missing_audio) arguments.emplace_back("--allow-missing");
   arguments.push_back(fs::absolute(options.output_path));
   arguments.insert(arguments.end(), paths.begin(), paths.end());
-  run_engine(std::move(arguments));
+  const Result<bool> has_succeeded = run_program("pomona-engine", std::move(arguments));
+  if (!has_succeeded) {
+    throw std::runtime_error(has_succeeded.error() + "; it decodes recordings, so install its package");
+  }
+  if (!*has_succeeded) throw std::runtime_error("the recording was not exported");
 }
 
 }  // namespace pomona::ctl

@@ -3,6 +3,7 @@
 #include "engine/daemon.hpp"
 #include "native/codecs.hpp"
 #include "native/media_engine.hpp"
+#include "port/host_addresses.hpp"
 #include "recording/wav_export.hpp"
 
 namespace pomona::native {
@@ -38,6 +39,8 @@ int run_command(int argc, char** argv) {
   std::string config_path = "/etc/pomona/engine.toml";
   app.add_option("-c,--config", config_path, "Configuration file")->capture_default_str();
   CLI::App* const check = app.add_subcommand("check-config", "Report every mistake in a configuration file");
+  bool is_strict = false;
+  check->add_flag("--strict", is_strict, "Also fail if the engine would not work on this host");
   CLI::App* const finish =
       app.add_subcommand("finish-recordings", "Write the packets that a killed engine had buffered");
   for (CLI::App* command : {check, finish})
@@ -54,6 +57,10 @@ int run_command(int argc, char** argv) {
 
   const Config config = get_value_or_throw(config::read_file(config_path, read_config));
   if (check->parsed()) {
+    const Result<> address =
+        config.ports.empty() ? port::check_bind_address("media_address", config.engine.media_address) : Result<>();
+    if (!address) fmt::print(stderr, "{}: on this host: {}\n", config_path, address.error());
+    if (!address && is_strict) return 1;
     fmt::print("{}: valid engine configuration\n", config_path);
   } else if (finish->parsed()) {
     const net::LoggingScope logging(config.log_level);

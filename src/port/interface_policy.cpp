@@ -83,4 +83,12 @@ std::vector<std::string> list_hash_problems(const Interface& interface) {
   return problems;
 }
 
+std::size_t limit_worker_count(const Interface& interface, std::size_t worker_count) {
+  // One channel carries up to 30,000 legs, and one worker suits 12,000.
+  constexpr std::size_t kWorkersPerChannel = 3;
+  std::size_t limit = kWorkersPerChannel * interface.channel_count;
+  for (const Interface& member : interface.bond_members) limit += limit_worker_count(member, worker_count);
+  return limit == 0 ? worker_count : std::min(limit, worker_count);
+}
+
 }  // namespace pomona::port

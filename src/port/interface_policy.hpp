@@ -14,5 +14,7 @@ bool prefers_native_mode(const Interface& interface);
 XdpMode select_hook_mode(const Interface& interface, XdpMode interface_mode, std::uint32_t cpu_count);
 // Describes each setting of `interface` that confines the traffic of an address pair to one link or core.
 std::vector<std::string> list_hash_problems(const Interface& interface);
+// Returns `worker_count`, or fewer if the channels of `interface` cannot keep that many workers busy.
+std::size_t limit_worker_count(const Interface& interface, std::size_t worker_count);
 
 }  // namespace pomona::port

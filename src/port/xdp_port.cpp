@@ -55,24 +55,6 @@ void check_vlan_tags(const Interface& interface) {
   }
 }
 
-Interface find_usable_interface(const PortConfig& config) {
-  Interface interface = find_interface(config.interface_name);
-  if (!interface.is_ethernet) refuse_interface(interface, "is not an Ethernet device");
-  if (const std::optional<Interface> bond = find_bond_of(interface)) {
-    refuse_interface(interface, "is a member of a bond, and so receives only part of the frames; name {:?} instead",
-                     bond->name);
-  }
-  if (const auto mode = interface.bond_mode;
-      mode && mode != BOND_MODE_ACTIVEBACKUP && mode != BOND_MODE_XOR && mode != BOND_MODE_8023AD) {
-    refuse_interface(interface,
-                     "is a bond in mode {}, which reorders or duplicates frames, or rewrites their MAC addresses; "
-                     "expected active-backup, balance-xor or 802.3ad",
-                     *mode);
-  }
-  if (config.needs_vlan_tags) check_vlan_tags(interface);
-  return interface;
-}
-
 // A worker or an interrupt can be moved to any of them.
 std::uint32_t count_cpus() { return get_nprocs_conf(); }
 
@@ -278,6 +260,24 @@ class XdpPort final : public MultiQueuePort<XdpQueue>, KernelForwarder {
 };
 
 }  // namespace
+
+Interface find_usable_interface(const PortConfig& config) {
+  Interface interface = find_interface(config.interface_name);
+  if (!interface.is_ethernet) refuse_interface(interface, "is not an Ethernet device");
+  if (const std::optional<Interface> bond = find_bond_of(interface)) {
+    refuse_interface(interface, "is a member of a bond, and so receives only part of the frames; name {:?} instead",
+                     bond->name);
+  }
+  if (const auto mode = interface.bond_mode;
+      mode && mode != BOND_MODE_ACTIVEBACKUP && mode != BOND_MODE_XOR && mode != BOND_MODE_8023AD) {
+    refuse_interface(interface,
+                     "is a bond in mode {}, which reorders or duplicates frames, or rewrites their MAC addresses; "
+                     "expected active-backup, balance-xor or 802.3ad",
+                     *mode);
+  }
+  if (config.needs_vlan_tags) check_vlan_tags(interface);
+  return interface;
+}
 
 std::unique_ptr<Port> open_xdp_port(const PortConfig& config) {
   check_clock_offset();

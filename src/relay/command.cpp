@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "port/descriptor.hpp"
+#include "relay/host_check.hpp"
 #include "relay/relay.hpp"
 #include "relay/secret_id_file.hpp"
 
@@ -24,7 +25,8 @@ void reload_config(Relay& relay, const std::string& config_path) {
 }
 
 void run_relay(const std::string& config_path) {
-  const RelayConfig config = get_value_or_throw(load_relay_config(config_path));
+  RelayConfig config = get_value_or_throw(load_relay_config(config_path));
+  fit_workers_to_interface(config);
   SecretIdFile secret_ids(config.runtime_directory, config.failover.group, config.failover.self.relay);
   if (const Result<> result = secret_ids.check_secret(config.control.secret); !result) {
     throw std::runtime_error(result.error());

@@ -130,6 +130,7 @@ void read_media(const Table& table, RelayConfig& config) {
   const std::size_t default_worker_count =
       config.worker_cpus.empty() ? std::clamp(count_cores() / 4, 1U, 16U) : config.worker_cpus.size();
   config.port.queue_count = table.get_integer<std::size_t>("workers", default_worker_count, {1, kSteeringBucketCount});
+  config.has_default_worker_count = config.worker_cpus.empty() && !table.contains("workers");
   if (!config.worker_cpus.empty() && config.worker_cpus.size() != config.port.queue_count) {
     table.report_error("worker_cpus", fmt::format("has {} entries, but media.workers is {}", config.worker_cpus.size(),
                                                   config.port.queue_count));

@@ -39,6 +39,8 @@ struct RelayConfig {
   // The CPU of each worker. Where other threads make workers migrate, this saves 14% of their CPU time. Empty by
   // default, because only the operator knows which CPUs are free; set it if some are. See journal/worker-cost.md.
   std::vector<std::uint16_t> worker_cpus;
+  // See fit_workers_to_interface.
+  bool has_default_worker_count = false;
   // See BusyPollPolicy.
   Duration control_busy_poll_duration{};
 

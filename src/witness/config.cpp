@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "port/host_addresses.hpp"
+
 namespace pomona::witness {
 namespace {
 
@@ -48,6 +50,15 @@ Config read_config(const config::Table& root) {
     server.port->local_addresses = {{server.port_endpoint.address}};
   }
   return result;
+}
+
+std::vector<std::string> find_host_faults(const ServerConfig& config) {
+  std::vector<std::string> faults;
+  for (const Endpoint& endpoint : config.listen_endpoints) {
+    const Result<> result = port::check_bind_address("witness.listen", endpoint.address);
+    if (!result) faults.push_back(result.error());
+  }
+  return faults;
 }
 
 }  // namespace pomona::witness

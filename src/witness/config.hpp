@@ -31,4 +31,7 @@ std::filesystem::path read_state_directory(const config::Table& root);
 ServerConfig read_server_config(const config::Table& root);
 Config read_config(const config::Table& root);
 
+// Returns why the witness would not start on this host.
+std::vector<std::string> find_host_faults(const ServerConfig& config);
+
 }  // namespace pomona::witness

@@ -70,6 +70,8 @@ TEST_F(Ctl, ShowsWhichFailuresTheGroupSurvivesAndWaitsForVoters) {
   EXPECT_THAT(run_command("wait --feature-level 9 --timeout-s 1"), ContainsRegex("feature level is ., expected 9"));
   EXPECT_EQ(run_command("wait --voters 2"), "The group is ready.\n");
   EXPECT_THAT(run_command("wait --voters 3 --timeout-s 1"), HasSubstr("2 voters are voting, expected 3"));
+  EXPECT_EQ(run_command("wait --max-voters 2"), "The group is ready.\n");
+  EXPECT_THAT(run_command("wait --max-voters 1 --timeout-s 1"), HasSubstr("2 voters are voting, expected at most 1"));
 }
 
 TEST_F(Ctl, ShowsAndDeletesCall) {

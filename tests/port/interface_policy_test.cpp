@@ -47,6 +47,13 @@ TEST(InterfacePolicy, Mlx5WithJumboFramesPrefersGenericMode) {
   EXPECT_TRUE(prefers_native_mode(make_nic("ice", kCpuCount, 9000)));
 }
 
+TEST(InterfacePolicy, ChannelsLimitTheWorkers) {
+  EXPECT_EQ(limit_worker_count(make_nic("virtio_net", 1), 16), 3U);
+  EXPECT_EQ(limit_worker_count(make_nic("ice", 8), 16), 16U);
+  EXPECT_EQ(limit_worker_count(make_nic("veth", 0), 16), 16U);
+  EXPECT_EQ(limit_worker_count(make_bond(BOND_MODE_XOR, make_nic("ice", 1)), 64), 27U);
+}
+
 TEST(InterfacePolicy, NamesEachHashThatIgnoresPorts) {
   Interface nic = make_nic("ixgbe", 8);
   EXPECT_THAT(list_hash_problems(make_bond(BOND_MODE_ACTIVEBACKUP, nic)), IsEmpty());

@@ -1,30 +1,37 @@
-"""Installs the Debian packages on fresh machines, and follows docs/deployment.md there."""
+"""Installs the Debian packages on fresh machines, and follows docs/deployment.md and the runbook's recovery there."""
 
 import json
 import os
 import re
 import shutil
 import socket
+import struct
 import subprocess
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from conftest import require_root
-from lab import BIN_DIRECTORY, open_socket, parse_endpoint, wait_until
+from lab import BIN_DIRECTORY, call_in_namespace, open_socket, parse_endpoint, wait_until
 from machines import Machine
-from rtp import Format, RtpEndpoint, RtpSource, exchange_packets
+from rtp import Format, Packet, RtpEndpoint, RtpSource, exchange_packets, is_rtcp, parse_packet
 
 GUIDE_PATH = Path(__file__).parents[2] / "docs/deployment.md"
 HOST_NAMES = ["host-0", "host-1", "host-2"]
 WITNESS_NAMES = ["witness-0", "witness-1"]
-MAIN_STEPS, GUARD_STEPS = GUIDE_PATH.read_text().split("## Optional: the guard")
 CONTROL_ADDRESSES = {"switch": "192.0.2.2", "admin": "192.0.2.3", "witness-0": "192.0.2.20", "witness-1": "192.0.2.21",
                      "host-0": "192.0.2.10", "host-1": "192.0.2.11", "host-2": "192.0.2.12"}
+# For each condition that has no promised deadline.
+TIMEOUT_S = 60
+PHONE_ADDRESS = "198.51.100.30"
+ETH_P_IP = 0x0800
+SO_RCVBUFFORCE, SO_TIMESTAMPNS = 33, 35
 
 Machines = dict[str, Machine]
 
@@ -53,7 +60,7 @@ def build_packages(output_directory: Path) -> None:
 
 
 def connect_machines(machines: Machines) -> None:
-    """Builds the topology of the guide's first table."""
+    """Builds the topology of the guide's first table, in which `admin` is also an SBC."""
     switch = machines["switch"]
     switch.run_script("ip link add eth0 type bridge")
     for name in "admin", *HOST_NAMES, *WITNESS_NAMES:
@@ -67,28 +74,85 @@ def connect_machines(machines: Machines) -> None:
     machines["admin"].connect_to("eth1", switch, "swp7")
     for index, name in enumerate(WITNESS_NAMES):
         machines[name].connect_to("eth1", switch, f"swp{8 + index}")
+    switch.run_script("ip link add media type bridge; ip link set media up\n"
+                      "for number in {1..9}; do ip link set swp$number master media up; done")
+    machines["admin"].run_script("ip address add 198.51.100.130/24 dev eth1; ip link set eth1 up")
 
 
-def follow_guide(machines: Machines, steps: str) -> str:
-    """Runs every code block on the machines that its first line names, and returns the output of the last."""
-    for block in re.findall(r"^```\w*\n(.*?)^```", steps, re.DOTALL | re.MULTILINE):
+def read_blocks(heading: str, path: Path = GUIDE_PATH) -> list[str]:
+    section = path.read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    return re.findall(r"^```sh\n(.*?)^```", section, re.DOTALL | re.MULTILINE)
+
+
+def run_blocks(machines: Machines, *blocks: str) -> None:
+    """Runs each code block on the machines that its first line names."""
+    for block in blocks:
         names = block.splitlines()[0].removeprefix("# On ").split(", ")
         with ThreadPoolExecutor() as executor:
-            output = "".join(executor.map(lambda name: machines[name].run_script(block), names))
-        print(output)
-    return output
+            print("".join(executor.map(lambda name: machines[name].run_script(block), names)))
 
 
-def check_capture(admin: Machine, crash_time: float) -> None:
-    """The echo is one stream that only advances, and that resumes within the deadline after the crash."""
-    output = admin.run_script("tshark -r /tmp/call.pcapng -d udp.port==4000,rtp -Y 'udp.dstport == 4000' -T fields "
-                              "-e frame.time_epoch -e rtp.ssrc -e rtp.seq 2>/dev/null")
-    rows = [line.split() for line in output.splitlines()]
-    times = [float(row[0]) for row in rows]
-    assert times[0] < crash_time - 0.5 and times[-1] > crash_time + 0.5
-    assert max(later - earlier for earlier, later in zip(times, times[1:])) < 0.52
-    assert {int(row[1], 16) for row in rows} == {int(admin.run_script("jq '.legs[0].ssrc' call.json"))}
-    assert all(0 < (int(later[2]) - int(earlier[2])) % 65536 < 30 for earlier, later in zip(rows, rows[1:]))
+class PhoneCapture:
+    """The RTP that the phones on `host` receive. The kernel queues it with its arrival times."""
+
+    def __init__(self, host: Machine) -> None:
+        self.socket = open_socket(f"/proc/{host.init_pid}/ns/net", socket.AF_PACKET, socket.SOCK_DGRAM)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 512 << 20)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        call_in_namespace(f"/proc/{host.init_pid}/ns/net", lambda: self.socket.bind(("eth2", ETH_P_IP)))
+        self.socket.setblocking(False)
+        self.streams: dict[int, list[Packet]] = {}
+
+    def receive_packets(self) -> None:
+        with suppress(BlockingIOError):
+            while True:
+                data, ancillary_data, _, _ = self.socket.recvmsg(2048, 64)
+                source_port, port = struct.unpack_from("!HH", data, 20)
+                is_from_leg = data[9] == socket.IPPROTO_UDP and data[15] in range(64, 80) and source_port >= 16384
+                if is_from_leg and socket.inet_ntoa(data[16:20]) == PHONE_ADDRESS and not is_rtcp(data[28:]):
+                    seconds, nanoseconds = struct.unpack("ll", ancillary_data[0][2])
+                    self.streams.setdefault(port, []).append(parse_packet(data[28:], seconds + nanoseconds / 1e9))
+
+    def wait_for_audio(self) -> None:
+        start_time = time.time()
+
+        def has_audio() -> bool:
+            self.receive_packets()
+            return sum(packets[-1].time_s > start_time for packets in self.streams.values()) == 2
+
+        wait_until(has_audio, "both phones receive audio", TIMEOUT_S)
+
+
+def check_stream(packets: list[Packet], description: str) -> None:
+    assert len({packet.ssrc for packet in packets}) == 1, description
+    assert all(0 < (later.sequence_number - earlier.sequence_number) % 65536 < 3000
+               for earlier, later in pairwise(packets)), description
+
+
+def check_sip_call(machines: Machines) -> None:
+    """One call lasts from the first host through the growth and the crash."""
+    host = machines["host-0"]
+    *installation, dialing = read_blocks("One host")
+    run_blocks(machines, *installation)
+    wait_until(lambda: "AoR: bob" in host.run_script("kamcmd ul.dump"), "bob has registered", TIMEOUT_S)
+    capture = PhoneCapture(host)
+    with capture.socket:
+        run_blocks(machines, dialing)
+        capture.wait_for_audio()
+        (call,) = json.loads(host.run_script("pomona ctl calls list --json"))["calls"]
+        crash, hang_up = read_blocks("Crash a relay")
+        run_blocks(machines, *read_blocks("Three relays and two witnesses"), crash)
+        capture.wait_for_audio()
+    for packets in capture.streams.values():
+        check_stream(packets, "the phones' call")
+        gap_s = max(later.time_s - earlier.time_s for earlier, later in pairwise(packets)) - 0.02
+        print(f"the phones' call: gap of {1000 * gap_s:.0f} ms")
+        assert gap_s < 0.5, "".join(machines[name].read_log() for name in HOST_NAMES)
+    run_blocks(machines, hang_up)
+    wait_until(lambda: not json.loads(host.run_script("pomona ctl calls list --json"))["calls"],
+               "the BYE has ended the call", TIMEOUT_S)
+    wait_until(lambda: "ng_delete" in host.run_script(f"pomona ctl calls show --json {call['id']} || true"),
+               "the call has a record", TIMEOUT_S)
 
 
 def check_open_ports(machines: Machines) -> None:
@@ -108,7 +172,7 @@ def check_open_ports(machines: Machines) -> None:
     for target, expected_status in {"7401": "000", "7402": "000", "8400/v1/status": "401", "8400/metrics": "401",
                                     "8400/healthz": "200"}.items():
         assert expected_status == machines["admin"].run_script(
-            "curl --silent --output /dev/null --write-out '%{http_code}' --max-time 5 --cacert credentials/ca.crt "
+            "curl --silent --output /dev/null --write-out '%{http_code}' --max-time 5 --cacert ca.crt "
             f"https://192.0.2.11:{target} || true"), target
 
 
@@ -118,8 +182,7 @@ def start_prometheus(admin: Machine) -> None:
                                   re.DOTALL | re.MULTILINE)
     (admin.home_directory / "prometheus.yml").write_text(configuration)
     admin.run_script("apt-get install --yes --no-install-recommends prometheus\n"
-                     "install -D -m 640 -g prometheus -t /etc/prometheus prometheus.yml "
-                     "credentials/{monitoring.token,ca.crt}\n"
+                     "install -D -m 640 -g prometheus -t /etc/prometheus prometheus.yml monitoring.token ca.crt\n"
                      "systemctl restart prometheus")
 
 
@@ -131,10 +194,10 @@ def list_target_errors(admin: Machine) -> list[str]:
 
 
 def run_ctl(machines: Machines, arguments: str) -> str:
-    return machines["admin"].run_script(f". ./pomona.env; pomona ctl {arguments}")
+    return machines["admin"].run_script(f". ./pomona.env; pomona ctl --timeout-s {TIMEOUT_S} {arguments}")
 
 
-def start_echo_call(admin: Machine) -> RtpEndpoint:
+def start_echo_call(admin: Machine, relay_address: str = "192.0.2.10") -> RtpEndpoint:
     def open_admin_socket(port: int, address: str) -> socket.socket:
         udp_socket = open_socket(f"/proc/{admin.init_pid}/ns/net", socket.AF_INET, socket.SOCK_DGRAM)
         udp_socket.bind((address or "198.51.100.130", port))
@@ -144,10 +207,43 @@ def start_echo_call(admin: Machine) -> RtpEndpoint:
     address, port = endpoint.socket.getsockname()
     body = json.dumps({"legs": [{"remote": f"{address}:{port}", "codec": "PCMU"}], "service": {"type": "echo"}})
     call = json.loads(admin.run_script(
-        "curl --silent --fail-with-body --location-trusted --cacert credentials/ca.crt --request PUT --oauth2-bearer "
-        f"$(cat credentials/api.token) https://192.0.2.10:8400/v1/calls/{port} --json '{body}'"))
+        "curl --silent --fail-with-body --location-trusted --cacert ca.crt --request PUT --oauth2-bearer "
+        f"$(cat api.token) https://{relay_address}:8400/v1/calls/{port} --json '{body}'"))
     endpoint.relay_endpoint = parse_endpoint(call["legs"][0]["local"])
     return endpoint
+
+
+def format_port_filter(*ports: str) -> str:
+    """Returns a command that makes the switch drop all frames of `ports`, without a carrier change."""
+    names = ", ".join(f'"{port}"' for port in ports)
+    return ("nft 'table bridge fault { chain forward { type filter hook forward priority 0; "
+            f"iifname {{ {names} }} drop; oifname {{ {names} }} drop; }}; }}'")
+
+
+def list_host_ports(*indexes: int) -> list[str]:
+    return [port for index in indexes for port in (f"host-{index}", f"swp{1 + index}", f"swp{4 + index}")]
+
+
+def check_site_loss(machines: Machines, endpoints: list[RtpEndpoint]) -> None:
+    """Three of five voters are lost. The survivors carry the calls and admit more, and the three then rejoin."""
+    survivor, lost_names = machines["host-1"], ["host-0", "host-2", "witness-0"]
+    run_ctl(machines, "wait --standbys 2 --voters 5 --engines 3")
+    run_ctl(machines, "switchover --to relay-0")
+    machines["switch"].run_script(format_port_filter(*list_host_ports(0, 2), "witness-0", "swp8"))
+    for name in lost_names:
+        # With a stop job pending, systemd does not restart what is killed. A unit may have stopped by then.
+        machines[name].run_script("systemctl stop --no-block 'pomona-*'; systemctl kill -s KILL 'pomona-*' || true\n"
+                                  "systemctl stop 'pomona-*'; rm -r /run/pomona-*")
+    wait_until(lambda: json.loads(survivor.run_script("pomona ctl status --json"))["role"] == "table_lost",
+               "the survivor has noticed the loss", TIMEOUT_S)
+    run_blocks(machines, *read_blocks("After the loss of a majority or a site", GUIDE_PATH.with_name("runbook.md")))
+    for endpoint in *endpoints, start_echo_call(machines["admin"], "192.0.2.11"):
+        wait_until(lambda: endpoint.is_heard_by(endpoint), "the call has audio", TIMEOUT_S)
+    machines["switch"].run_script("nft delete table bridge fault")
+    for voter_count, name in enumerate(lost_names, 3):
+        services = "witness" if name in WITNESS_NAMES else "{relay,engine}"
+        machines[name].run_script(f"systemctl start pomona-{services}")
+        survivor.run_script(f"pomona ctl wait --voters {voter_count} --timeout-s {TIMEOUT_S}")
 
 
 def check_host_failures(machines: Machines) -> None:
@@ -155,15 +251,11 @@ def check_host_failures(machines: Machines) -> None:
     sources = {start_echo_call(machines["admin"]): RtpSource() for _ in range(12)}
 
     def disconnect_ports(*ports: str) -> None:
-        """Drops all frames of these switch ports for longer than the deadline, without a carrier change."""
-        names = ", ".join(f'"{port}"' for port in ports)
-        machines["switch"].run_script(
-            "nft 'table bridge fault { chain forward { type filter hook forward priority 0; "
-            f"iifname {{ {names} }} drop; oifname {{ {names} }} drop; }}; }}'\n"
-            "sleep 0.9; nft delete table bridge fault")
+        """The fault lasts longer than the deadline."""
+        machines["switch"].run_script(format_port_filter(*ports) + "; sleep 0.9; nft delete table bridge fault")
 
     def disconnect_hosts(*indexes: int) -> None:
-        disconnect_ports(*(port for i in indexes for port in (f"host-{i}", f"swp{1 + i}", f"swp{4 + i}")))
+        disconnect_ports(*list_host_ports(*indexes))
 
     def kill_relays(names: list[str] = HOST_NAMES) -> None:
         with ThreadPoolExecutor() as executor:
@@ -173,7 +265,8 @@ def check_host_failures(machines: Machines) -> None:
     def check_audio(description: str, apply_fault: Callable[[], None], max_gap_s: float, voter_count: int = 5) -> None:
         run_ctl(machines, f"wait --standbys 2 --voters {voter_count} --engines 3")
         run_ctl(machines, "switchover --to relay-0")
-        for source in sources.values():
+        for endpoint, source in sources.items():
+            endpoint.receive_packets()
             source.packets, source.time_s, source.timestamp = [], 0, int(time.monotonic() * 8000)
             source.add_audio(Format(0, "PCMU"), 1400 + round(1000 * max_gap_s))
         received = exchange_packets({endpoint: source.packets for endpoint, source in sources.items()},
@@ -185,9 +278,7 @@ def check_host_failures(machines: Machines) -> None:
             print(f"{description}: gap of {1000 * gap_s:.0f} ms")
             assert gap_s < max_gap_s, description + "".join(machines[name].read_log() for name in HOST_NAMES)
             assert {packet.payload for packet in packets} <= {packet.payload for packet in sent}, description
-            assert len({packet.ssrc for packet in packets}) == 1, description
-            assert all(0 < (later.sequence_number - earlier.sequence_number) % 65536 < 3000
-                       for earlier, later in zip(packets, packets[1:])), description
+            check_stream(packets, description)
 
     check_audio("the active's host", lambda: disconnect_hosts(0), 0.5)
     check_audio("the active's host and another", lambda: disconnect_hosts(0, 1), 0.5)
@@ -195,37 +286,63 @@ def check_host_failures(machines: Machines) -> None:
     check_audio("the control network", lambda: disconnect_ports(*HOST_NAMES, *WITNESS_NAMES), 0.1)
     # The limit includes the time that systemd and the kernel take to end and start the processes.
     check_audio("all relays", kill_relays, 2)
-    for name in HOST_NAMES:
-        machines[name].run_script("sed -i '/witnesses/,+3d' /etc/pomona/relay.toml; systemctl reload pomona-relay")
-    run_ctl(machines, "wait --voters 3")
+    check_site_loss(machines, list(sources))
+    run_blocks(machines, *read_blocks("Optional: rtpengine as an engine"))
+    run_blocks(machines, f"# On {', '.join(HOST_NAMES)}\n"
+               "head --lines -10 /etc/pomona/group.toml >group.toml; pomona join group.toml")
+    run_ctl(machines, "wait --voters 3 --max-voters 3")
     for name in WITNESS_NAMES:
         machines[name].run_script("systemctl stop pomona-witness")
     check_audio("the active's host, without witnesses", lambda: disconnect_hosts(0), 0.5, voter_count=3)
-    follow_guide(machines, GUARD_STEPS)
+    run_blocks(machines, *read_blocks("Optional: the guard"))
     check_audio("the active, behind the guard", lambda: kill_relays(["host-0"]), 0.5, voter_count=3)
     run_ctl(machines, "wait --standbys 2 --voters 3")
+
+
+def check_changes_of_the_group_file(host: Machine) -> None:
+    """`pomona join` restarts only on request and only what needs it, and never skips a step of a rotation."""
+    def list_pids() -> list[str]:
+        return host.run_script("systemctl show --value --property MainPID pomona-relay pomona-engine").split()
+
+    relay_pid, engine_pid = list_pids()
+    for edit, options, expected_error in [
+            ('s/^cluster_secret = "/&x/', "--restart", "credentials: "),
+            ("s/^group = 0/&\\nrecords.max_size_mib = 9/", "", "a change of records needs a restart")]:
+        output = host.run_script(f"sed '{edit}' /etc/pomona/group.toml >next.toml; ! pomona join {options} next.toml")
+        assert expected_error in output and list_pids() == [relay_pid, engine_pid]
+    assert "pomona-relay: restarted\npomona-engine: reloaded" in host.run_script("pomona join --restart next.toml")
+    assert [pid in list_pids() for pid in (relay_pid, engine_pid)] == [False, True]
+
+
+def test_first_call_takes_ten_commands() -> None:
+    script = re.sub(r"(?ms)\\\n|<<EOF.*?^EOF|^#[^\n]*\n", "", "".join(read_blocks("One host")))
+    assert len(script.splitlines()) == 10 and "&&" not in script
 
 
 def test_guide_leads_to_a_call_that_survives_a_failover(boot_machines: Callable[..., Machines]) -> None:
     machines = boot_machines(*CONTROL_ADDRESSES)
     connect_machines(machines)
-    build_packages(machines["admin"].home_directory)
+    build_packages(machines["host-0"].home_directory)
 
-    assert follow_guide(machines, MAIN_STEPS).count("g711U") == 2
-    crash_line = machines["host-0"].run_script("journalctl --quiet -o short-unix -u pomona-relay --grep status=9/KILL")
-    check_capture(machines["admin"], crash_time=float(crash_line.split()[0]))
+    check_sip_call(machines)
+    run_blocks(machines, *read_blocks("Use the API from another machine"))
     check_open_ports(machines)
     machines["host-1"].run_script("systemctl reload pomona-engine; ls /run/pomona-engine/*.ring\n"
                                   "runuser --user pomona -- test -w /var/lib/pomona-engine/recordings")
     for extension in "voter", "journal-copy":
         machines["host-1"].run_script(f"test -s /var/lib/pomona-relay/group-0-relay-1.{extension}")
         machines["witness-1"].run_script(f"test -s /var/lib/pomona-witness/group-0-witness-1.{extension}")
-    assert "origin=runtime_file" in machines["host-0"].read_log(), "systemd keeps the journal across a crash"
+    wait_until(lambda: "origin=runtime_file" in machines["host-0"].run_script("journalctl --unit pomona-relay"),
+               "the log shows that systemd has kept the journal across the crash", TIMEOUT_S)
 
     start_prometheus(machines["admin"])
     check_host_failures(machines)
-    wait_until(lambda: list_target_errors(machines["admin"]) == [""] * 3, "Prometheus has scraped every relay")
-    assert "event=guard_epoch_saved" in machines["switch"].read_log()
+    wait_until(lambda: list_target_errors(machines["admin"]) == [""] * 3, "Prometheus has scraped every relay",
+               TIMEOUT_S)
+    wait_until(lambda: "event=guard_epoch_saved" in machines["switch"].read_log(), "the guard has saved the epoch",
+               TIMEOUT_S)
+
+    check_changes_of_the_group_file(machines["host-1"])
 
     host = machines["host-2"]
     assert host.run_script("ps -o user= -C pomona").split() == ["pomona", "pomona"]

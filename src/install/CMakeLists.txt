@@ -1,0 +1,1 @@
+pomona_add_library(pomona_install pomona_agent pomona_guard pomona_relay OpenSSL::Crypto)
