@@ -11,7 +11,8 @@ namespace pomona::lab {
 namespace {
 
 engine::Config make_config(const ClusterPlan& plan, const EnginePlan& node) {
-  engine::Config config{.name = node.name, .media_address = node.media_address, .capacity = node.capacity};
+  engine::Config config{
+      .name = node.name, .media_address = node.media_address, .capacity = node.capacity, .min_timeout = 0ms};
   if (const std::uint32_t size = plan.scenario.cluster.engines_per_failure_domain; size > 1) {
     config.failure_domain = fmt::format("domain-{}", node.index / size);
   }

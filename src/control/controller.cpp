@@ -12,7 +12,10 @@ namespace {
 using failover::Role;
 using failover::SwitchoverPhase;
 
+// Of a standby while no call is on an engine.
 constexpr Duration kStandbyProbeInterval = 50ms;
+// Otherwise its interval is this many times the active's.
+constexpr int kStandbyProbeIntervalFactor = 2;
 // Of an active without calls. Engine timeouts count rounds, so they lengthen in proportion.
 constexpr Duration kIdleProbeInterval = 10ms;
 // Time for the last frames of an active that hands over to pass the guard before the successor announces its epoch.
@@ -96,6 +99,11 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   }
   if (const auto* reply = std::get_if<dataplane::LegStatisticsReply>(&event)) responses_.handle_statistics(*reply);
   if (const auto* report = std::get_if<dataplane::NextHopDelay>(&event)) responses_.record_path_delay(*report, now);
+  if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event); reply != nullptr && !dataplane_role_.is_active) {
+    // No media packet accompanies a standby's probe, so each reply counts as progress.
+    if (const rules::Engine* engine = find_replying_engine(get_table(), *reply))
+      standby_health_.record_reply(*engine, reply->sequence_number, now);
+  }
   if (!executor_) return;
 
   advance_time(now);
@@ -283,6 +291,8 @@ void Controller::update_dataplane_role(TimePoint now) {
   effects_.send_to_dataplane(role);
   if (!role.is_active) return;
 
+  executor_->engines.inherit_observations(
+      std::exchange(standby_health_, placement::HealthMonitor(config_.engine_health)));
   activation_time_ = now;
   first_active_probe_ = last_probe_ + 1;
   next_round_time_ = now;
@@ -296,11 +306,15 @@ void Controller::update_dataplane_role(TimePoint now) {
 
 Duration Controller::get_probe_interval() const {
   const auto engine_count = std::ranges::count_if(state_.get_table().get_engines(), &rules::Engine::is_present);
-  return config_.engine_health.compute_probe_interval(engine_count);
+  return config_.engine_health.compute_probe_interval(engine_count) *
+         (assignment_.role == Role::active ? 1 : kStandbyProbeIntervalFactor);
 }
 
 Duration Controller::get_round_interval() const {
-  if (assignment_.role != Role::active) return kStandbyProbeInterval;
+  if (assignment_.role != Role::active) {
+    const bool has_engine_calls = get_table().get_call_count() > get_table().get_direct_call_count();
+    return assignment_.role == Role::standby && has_engine_calls ? get_probe_interval() : kStandbyProbeInterval;
+  }
   const bool is_idle = state_.get_table().get_call_count() == 0 && waiting_requests_.empty();
   return std::max(get_probe_interval(), is_idle ? kIdleProbeInterval : Duration{});
 }
@@ -313,7 +327,11 @@ void Controller::run_round(TimePoint now) {
   responses_.send_due_barrier();
   effects_.send_to_dataplane(dataplane::SendProbes{++last_probe_});
   if (executor_) active_->outages.finish_round(effects_.has_lease(assignment_.epoch));
-  if (dataplane_role_.is_active) supervise_engines(now);
+  if (dataplane_role_.is_active) {
+    supervise_engines(now);
+  } else {
+    standby_health_.finish_round(get_table().get_engines(), get_probe_interval(), now);
+  }
   if (executor_ && prefix_check_slot_) prefix_check_slot_ = executor_->calls.suspend_foreign_legs(*prefix_check_slot_);
   retry_waiting_requests(now);
 }
@@ -330,7 +348,7 @@ void Controller::supervise_engines(TimePoint now) {
 
   if (responses_.is_holding()) check_fence(now);
   if (get_repin_batch_time() != TimePoint::max()) engine_links_.defer_activation();
-  engine_links_.finish_round(probe_interval, !waiting_requests_.empty());
+  engine_links_.finish_round(get_round_interval(), !waiting_requests_.empty());
 }
 
 void Controller::check_fence(TimePoint now) {

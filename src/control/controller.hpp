@@ -147,6 +147,8 @@ class Controller {
   replication::Replica replica_{config_.replication, state_};
   EngineOutbox engine_outbox_{effects_};
   EngineLinks engine_links_{config_, state_, engine_outbox_, effects_};
+  // Observes the engines while the data plane is not active. Its verdicts have no effect until a takeover.
+  placement::HealthMonitor standby_health_{config_.engine_health};
   RepinWindow repin_window_;
   bool is_repin_batch_deferred_ = false;
   TimePoint election_time_;

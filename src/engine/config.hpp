@@ -32,6 +32,9 @@ struct Config {
   std::string failure_domain;
   // Unset if the engine cannot list them. The relays then offer it every call.
   std::optional<proto::Capabilities> capabilities;
+  // The relays tolerate a stall of this length, whatever their own timeout is. Unset: 48 ms. Set it to 0 only if no
+  // media thread ever blocks, which shortens the audio gap after a crash.
+  std::optional<std::chrono::milliseconds> min_timeout;
   GroupTable groups;
   // How long the engine waits for a group to move its calls elsewhere before it drops them.
   Duration leave_timeout = 30s;

@@ -47,6 +47,7 @@ Membership::Membership(const Config& config, GroupId group, std::uint64_t run_id
   registration_.set_capacity(config.capacity);
   registration_.set_failure_domain(config.failure_domain);
   if (config.capabilities) *registration_.mutable_capabilities() = *config.capabilities;
+  if (config.min_timeout) registration_.set_min_timeout_ms(config.min_timeout->count());
   effects.media_commands.push_back({group, AttachGroup{incarnation}});
 }
 

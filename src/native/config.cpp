@@ -30,6 +30,7 @@ Config read_config(const config::Table& root) {
       "threads", std::min<std::size_t>(count_cores(), engine::kMaxShardCount), {1, engine::kMaxShardCount});
   result.tick_interval = root.get_duration("tick_interval_us", result.tick_interval, {100us, 5ms});
   result.engine = engine::read_config(root, compute_default_capacity(result.thread_count));
+  result.engine.min_timeout = 0ms;
   result.secret = config::read_cluster_secret(root);
   result.log_level = root.get_parsed("log_level", result.log_level, net::parse_log_level);
   result.prompt_directory = engine::read_prompt_directory(root);

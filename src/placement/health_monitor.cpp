@@ -19,10 +19,14 @@ constexpr int kMinRoundCount = 3;
 constexpr std::size_t kMinSharedSuspectCount = 3;
 // For this long after an engine goes down, the others are starting its sessions.
 constexpr Duration kRepinDuration = 50ms;
-// Limits a relay to 20,000 probes/s, unless min_timeout would then last fewer than kMinRoundsPerTimeout.
+// Limits a relay to 20,000 probes/s, unless kMinRoundsPerTimeout would then last more than twice min_timeout.
 constexpr Duration kMinIntervalPerEngine = 50us;
 // Two rounds to suspect an engine, and two for it to answer on its control connection.
 constexpr std::int64_t kMinRoundsPerTimeout = 4;
+// A silence that a delay may explain lasts at least this many times min_timeout.
+constexpr std::int64_t kMediaTimeoutFactor = 4;
+// For an engine that registers no min_timeout_ms. rtpengine's media threads block while it sets up a call.
+constexpr Duration kDefaultEngineMinTimeout = 48ms;
 
 }  // namespace
 
@@ -30,14 +34,22 @@ Duration HealthConfig::compute_probe_interval(std::size_t engine_count) const {
   const Duration min_interval = kMinIntervalPerEngine * static_cast<std::int64_t>(engine_count);
   if (min_interval <= probe_interval) return probe_interval;
   // Silence is counted in whole rounds, so an interval that divides min_timeout does not lengthen it.
-  const std::int64_t round_count = std::max(min_timeout / min_interval, kMinRoundsPerTimeout);
-  return std::max(probe_interval, (min_timeout + Duration(round_count - 1)) / round_count);
+  const std::int64_t round_count = min_timeout / min_interval;
+  return std::max(probe_interval, round_count >= kMinRoundsPerTimeout
+                                      ? (min_timeout + Duration(round_count - 1)) / round_count
+                                      : std::min(min_interval, 2 * min_timeout / kMinRoundsPerTimeout));
+}
+
+// Short silences are mostly runs of lost probes, whose lengths have a long tail. So they get a wider margin.
+Duration HealthMonitor::AdaptiveTimeout::get_value(Duration engine_minimum) const {
+  const Duration value = std::max(std::min(3 * longest_silence, max_triple_silence), longest_silence * 3 / 2);
+  return std::clamp(std::max(value, engine_minimum), minimum, maximum);
 }
 
 HealthMonitor::HealthMonitor(const HealthConfig& config)
     : config_(config),
-      crash_timeout_{config.min_timeout, config.max_timeout},
-      media_timeout_{std::min(2 * config.min_timeout, config.max_timeout), config.max_timeout} {}
+      crash_timeout_{config.min_timeout, config.max_timeout, 2 * config.min_timeout},
+      media_timeout_{std::min(kMediaTimeoutFactor * config.min_timeout, config.max_timeout), config.max_timeout} {}
 
 void HealthMonitor::record_reply(const rules::Engine& engine, std::uint64_t consumed_packet_count, TimePoint now) {
   EngineHealth& health = get_health(engine, now);
@@ -49,6 +61,12 @@ void HealthMonitor::record_reply(const rules::Engine& engine, std::uint64_t cons
     health.last_progress_time = now;
   }
   health.consumed_packet_count = consumed_packet_count;
+}
+
+void HealthMonitor::inherit_observations(const HealthMonitor& standby) {
+  crash_timeout_.record_silence(standby.crash_timeout_.longest_silence);
+  media_timeout_.record_silence(standby.media_timeout_.longest_silence);
+  for (const EngineHealth& health : standby.engines_) inherited_silences_[health.incarnation] = health.crash_silence;
 }
 
 void HealthMonitor::record_control_state(const rules::Engine& engine, std::optional<ControlState> state,
@@ -64,6 +82,12 @@ void HealthMonitor::record_control_state(const rules::Engine& engine, std::optio
 
 std::vector<HealthChange> HealthMonitor::finish_round(std::span<const rules::Engine> engines, Duration probe_interval,
                                                       TimePoint now) {
+  if (probe_interval > config_.probe_interval) {
+    crash_timeout_.minimum =
+        std::clamp(kMinRoundsPerTimeout * probe_interval, config_.min_timeout, config_.max_timeout);
+  } else {
+    crash_timeout_.minimum = config_.min_timeout;
+  }
   for (AdaptiveTimeout* timeout : {&crash_timeout_, &media_timeout_}) {
     timeout->longest_silence -= timeout->longest_silence / (kSilenceMemory / probe_interval);
   }
@@ -105,11 +129,16 @@ HealthMonitor::EngineHealth& HealthMonitor::get_health(const rules::Engine& engi
   const std::size_t index = engine.record.index();
   if (index >= engines_.size()) engines_.resize(index + 1);
   if (engines_[index].incarnation != engine.record.incarnation()) {
-    engines_[index] = {.incarnation = engine.record.incarnation(),
-                       .has_timed_out = !engine.record.is_up(),
-                       .last_progress_time = now,
-                       .counted_time = now,
-                       .last_timeout_time = now};
+    const proto::EngineRecord& record = engine.record;
+    const auto inherited = inherited_silences_.extract(record.incarnation());
+    engines_[index] = {
+        .incarnation = record.incarnation(),
+        .min_timeout = record.has_min_timeout_ms() ? 1ms * record.min_timeout_ms() : kDefaultEngineMinTimeout,
+        .has_timed_out = !record.is_up(),
+        .inherited_silence = inherited ? inherited.mapped() : Duration{},
+        .last_progress_time = now,
+        .counted_time = now,
+        .last_timeout_time = now};
   }
   return engines_[index];
 }
@@ -135,11 +164,11 @@ HealthMonitor::Round HealthMonitor::assess_round(std::span<const rules::Engine> 
   return round;
 }
 
-Duration HealthMonitor::compute_silence_increment(const Round& round, const AdaptiveTimeout& timeout) const {
+Duration HealthMonitor::compute_silence_increment(const Round& round, Duration timeout) const {
   if (round.quorum == Quorum::none) return {};
   if (round.quorum == Quorum::majority) return round.interval;
   // When most engines are silent together, the network is the likelier cause: allow them max_timeout.
-  return round.interval * timeout.get_value().count() / config_.max_timeout.count();
+  return round.interval * timeout.count() / config_.max_timeout.count();
 }
 
 void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round) {
@@ -149,8 +178,8 @@ void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round
     if (health.media_silence < config_.max_timeout && (is_up || health.recovery_time > 0s)) {
       crash_timeout_.record_silence(health.crash_silence);
       media_timeout_.record_silence(health.media_silence);
-      // A host that delays media soon stalls whole engines too. That at most doubles the timeout.
-      crash_timeout_.record_silence(std::min(health.media_silence, config_.min_timeout * 4 / 3));
+      // A host that delays media soon stalls whole engines too. That raises the timeout to at most this minimum.
+      crash_timeout_.record_silence(std::min(health.media_silence, media_timeout_.minimum * 2 / 3));
     }
     health.silent_round_count = 0;
     health.media_silence = health.crash_silence = {};
@@ -162,21 +191,24 @@ void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round
     const Duration elapsed_time = round.time - std::exchange(health.counted_time, round.time);
     round.interval =
         std::clamp(elapsed_time, round.interval, std::max(round.interval, config_.min_timeout / kMinRoundCount));
+    round.interval += std::exchange(health.inherited_silence, {});
   }
   // A lost connection is evidence that does not depend on this relay's media link.
-  health.media_silence += health.is_connected ? compute_silence_increment(round, media_timeout_) : round.interval;
+  health.media_silence += health.is_connected
+                              ? compute_silence_increment(round, media_timeout_.get_value(health.min_timeout))
+                              : round.interval;
   // crash_silence stops at the timeout, so that one long stall does not raise that to max_timeout.
   if (health.has_timed_out) return;
   if (!health.is_connected) {
     health.crash_silence += round.interval;
   } else if (!round.has_shared_delay && round.time >= health.repin_end_time) {
-    health.crash_silence += compute_silence_increment(round, crash_timeout_);
+    health.crash_silence += compute_silence_increment(round, crash_timeout_.get_value(health.min_timeout));
   }
 }
 
 bool HealthMonitor::update_engine_state(EngineHealth& health, bool is_up, TimePoint now) const {
-  health.has_timed_out |= health.crash_silence >= crash_timeout_.get_value() ||
-                          health.media_silence >= media_timeout_.get_value() ||
+  health.has_timed_out |= health.crash_silence >= crash_timeout_.get_value(health.min_timeout) ||
+                          health.media_silence >= media_timeout_.get_value(health.min_timeout) ||
                           health.control_silence >= config_.max_timeout;
   if (!health.has_timed_out) {
     const Duration recovery_time =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -11,9 +12,9 @@
 namespace pomona::placement {
 
 struct HealthConfig {
-  Duration probe_interval = 3ms;
+  Duration probe_interval = 2ms;
   // The timeout stays between these bounds, and follows the longest silence that engines recently recovered from.
-  Duration min_timeout = 27ms;
+  Duration min_timeout = 12ms;
   Duration max_timeout = 150ms;
   // How long a down engine must make progress to be up again. It doubles each time the engine flaps.
   Duration min_recovery_time = 100ms;
@@ -38,7 +39,7 @@ struct ControlState {
   bool has_answered = false;
 };
 
-// Decides which engines are up, on the active. An engine makes progress when a probe reply shows that it has consumed
+// Decides which engines are up. An engine makes progress when a probe reply shows that it has consumed
 // more media; each probe is accompanied by a media packet, so this holds for an idle engine too.
 //
 // Silence is counted in probe rounds, not by the clock, and only in rounds in which other engines made progress. So a
@@ -51,6 +52,11 @@ class HealthMonitor {
   explicit HealthMonitor(const HealthConfig& config);
 
   void record_reply(const rules::Engine& engine, std::uint64_t consumed_packet_count, TimePoint now);
+
+  // Continues from what `standby` has observed before this relay became active. An engine that was silent there is down
+  // as soon as most others have answered this relay's new epoch, so an engine that fails together with the active
+  // does not cost a second timeout.
+  void inherit_observations(const HealthMonitor& standby);
 
   // Called before finish_round. `state` is empty if the engine has no control connection. New sessions do not reach an
   // engine that does not answer there, so after max_timeout it is down.
@@ -84,10 +90,12 @@ class HealthMonitor {
   struct AdaptiveTimeout {
     Duration minimum;
     Duration maximum;
+    // Up to this value the timeout is three times longest_silence, and otherwise 1.5 times.
+    Duration max_triple_silence{};
     // Decays toward 0.
     Duration longest_silence{};
 
-    Duration get_value() const { return std::clamp(longest_silence * 3 / 2, minimum, maximum); }
+    Duration get_value(Duration engine_minimum = {}) const;
     void record_silence(Duration silence) { longest_silence = std::max(longest_silence, silence); }
   };
 
@@ -105,6 +113,8 @@ class HealthMonitor {
 
   struct EngineHealth {
     std::uint64_t incarnation = 0;
+    // From its registration.
+    Duration min_timeout{};
     std::optional<std::uint64_t> consumed_packet_count;
     bool has_progressed = false;
     // The latest reply showed no progress, so the media path is not the cause.
@@ -120,6 +130,8 @@ class HealthMonitor {
     // Silence, weighted by how sure this relay was of itself; and the part of it that nothing but a crash explains.
     Duration media_silence{};
     Duration crash_silence{};
+    // The crash_silence that this relay has observed as a standby. It is added to that once, before the first reply.
+    Duration inherited_silence{};
     Duration recovery_time{};
     TimePoint last_progress_time;
     // Before its first reply: up to when its silence has been counted.
@@ -130,18 +142,18 @@ class HealthMonitor {
   };
 
   EngineHealth& get_health(const rules::Engine& engine, TimePoint now);
-  bool is_suspect(const EngineHealth& health) const {
-    return health.media_silence >= config_.get_suspicion_threshold();
-  }
+  bool is_suspect(const EngineHealth& health) const { return health.media_silence >= crash_timeout_.minimum / 2; }
   Round assess_round(std::span<const rules::Engine> engines, Duration probe_interval, TimePoint now);
   // Returns the silence that `round` counts toward `timeout`.
-  Duration compute_silence_increment(const Round& round, const AdaptiveTimeout& timeout) const;
+  Duration compute_silence_increment(const Round& round, Duration timeout) const;
   void update_silence(EngineHealth& health, bool is_up, Round round);
   // Returns whether the engine should be up.
   bool update_engine_state(EngineHealth& health, bool is_up, TimePoint now) const;
 
   HealthConfig config_;
   std::vector<EngineHealth> engines_;
+  // By incarnation, until the engine has an entry in `engines_`.
+  std::map<std::uint64_t, Duration> inherited_silences_;
   AdaptiveTimeout crash_timeout_;
   AdaptiveTimeout media_timeout_;
   bool has_capacity_shortage_ = false;

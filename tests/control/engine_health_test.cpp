@@ -102,6 +102,26 @@ TEST_F(EngineHealthTest, SetupDoesNotWaitForTheActivationDelayOfATakeover) {
   EXPECT_EQ(outcome, Outcome::ok);
 }
 
+TEST_F(EngineHealthTest, CrashedEngineIsDownWithin16Ms) {
+  start_calls(3);
+  scheduler.advance_time(100ms);
+  cluster.kill_process(engine_host);
+  scheduler.advance_time(16ms);
+  EXPECT_EQ(get_status().counters.engine_failure_count, 1U);
+}
+
+TEST_F(EngineHealthTest, EngineThatFailsWithTheActiveCostsNoSecondTimeout) {
+  start_calls(3);
+  scheduler.advance_time(100ms);
+  const HostIndex previous_host = cluster.get_active_host();
+  cluster.kill_process(previous_host);
+  cluster.kill_process(engine_host);
+  ASSERT_TRUE(
+      scheduler.wait_until([&] { return cluster.get_active_host() != previous_host && get_status().is_serving; }, 1s));
+  scheduler.advance_time(7ms);
+  EXPECT_EQ(get_status().counters.engine_failure_count, 1U);
+}
+
 TEST_F(EngineHealthTest, CrashedEngineDoesNotOpenTheReserve) {
   start_calls(12);
   cluster.kill_process(engine_host);
@@ -143,7 +163,7 @@ TEST_F(EngineHealthTest, SetupThatReachesNoEngineIsRefused) {
 TEST_F(EngineHealthTest, SuspectEngineGetsNoNewCall) {
   load_other_engines();
   cluster.kill_process(engine_host);
-  scheduler.advance_time(22ms);
+  scheduler.advance_time(10ms);
   EXPECT_THAT(start_calls(1), testing::Each(testing::Ne("engine-0")));
   EXPECT_EQ(get_status().counters.engine_failure_count, 0U);
 }

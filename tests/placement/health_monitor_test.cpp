@@ -9,7 +9,24 @@ namespace {
 
 class HealthMonitorTest : public testing::Test {
  protected:
-  void SetUp() override { run_rounds("++++", 1s); }
+  void SetUp() override { start_engines(4, 0ms); }
+
+  void start_engines(std::size_t count, std::optional<std::chrono::milliseconds> min_timeout) {
+    engines = create_engines(std::vector(count, 1U));
+    for (rules::Engine& engine : engines) {
+      if (min_timeout) engine.record.set_min_timeout_ms(min_timeout->count());
+    }
+    monitor = HealthMonitor(config);
+    run_rounds(std::string(count, '+'), 1s);
+  }
+
+  // The first round of a new active has no replies, and the second only shows the counts from which progress is
+  // measured.
+  void take_over() {
+    const HealthMonitor standby = std::exchange(monitor, HealthMonitor(config));
+    monitor.inherit_observations(standby);
+    run_rounds("----", round_duration);
+  }
 
   // `behaviors` has one character per engine: '+' consumes media, '=' only answers probes, '-' is silent, 'm' answers
   // only on its control connection, and 'c' consumes media but has no control connection. Returns 'U' or 'D' per
@@ -34,36 +51,54 @@ class HealthMonitorTest : public testing::Test {
     return states;
   }
 
-  HealthConfig config{.probe_interval = 3ms, .min_timeout = 27ms, .max_timeout = 150ms};
+  HealthConfig config;
   HealthMonitor monitor{config};
-  std::vector<rules::Engine> engines = create_engines({1, 1, 1, 1});
+  std::vector<rules::Engine> engines;
   std::array<std::uint64_t, 8> consumed_counts{};
   bool has_capacity_shortage = false;
   Duration round_duration = config.probe_interval;
   TimePoint now;
 };
 
-TEST(HealthConfigTest, ProbeRateIsLimitedWithoutLengtheningTheTimeout) {
+TEST(HealthConfigTest, ProbeRateIsLimitedAndAtMostDoublesTheTimeout) {
   const HealthConfig config;
   EXPECT_EQ(config.compute_probe_interval(20), config.probe_interval);
   for (int engine_count = 1; engine_count <= 120; ++engine_count) {
     const Duration interval = config.compute_probe_interval(engine_count);
     EXPECT_LE(engine_count * 1s / interval, 20'000);
+    if (engine_count > 60) continue;
     EXPECT_LE((config.min_timeout + 1us) % interval, 1us);
   }
-  EXPECT_EQ(config.compute_probe_interval(kMaxEngineCount), config.min_timeout / 4);
+  EXPECT_EQ(config.compute_probe_interval(kMaxEngineCount), config.min_timeout / 2);
 }
 
 TEST_F(HealthMonitorTest, SilentEngineIsDownAfterTheTimeout) {
-  EXPECT_EQ(run_rounds("+++-", 24ms), "UUUU");
-  EXPECT_EQ(run_rounds("+++-", 3ms), "UUUD");
+  EXPECT_EQ(run_rounds("+++-", 10ms), "UUUU");
+  EXPECT_EQ(run_rounds("+++-", 2ms), "UUUD");
 }
 
-TEST_F(HealthMonitorTest, EngineThatAnswersButConsumesNothingIsDown) { EXPECT_EQ(run_rounds("=+++", 30ms), "DUUU"); }
+TEST_F(HealthMonitorTest, EngineGetsTheTimeoutThatItRegisters) {
+  start_engines(4, 30ms);
+  EXPECT_EQ(run_rounds("+++-", 28ms), "UUUU");
+  EXPECT_EQ(run_rounds("+++-", 2ms), "UUUD");
+}
+
+TEST_F(HealthMonitorTest, EngineThatRegistersNoTimeoutGets48Ms) {
+  start_engines(4, std::nullopt);
+  EXPECT_EQ(run_rounds("+++=", 46ms), "UUUU");
+  EXPECT_EQ(run_rounds("+++=", 2ms), "UUUD");
+}
+
+TEST_F(HealthMonitorTest, RegisteredTimeoutDoesNotExceedTheMaximum) {
+  start_engines(4, 1h);
+  EXPECT_EQ(run_rounds("+++-", 150ms), "UUUD");
+}
+
+TEST_F(HealthMonitorTest, EngineThatAnswersButConsumesNothingIsDown) { EXPECT_EQ(run_rounds("=+++", 12ms), "DUUU"); }
 
 TEST_F(HealthMonitorTest, RelayThatHearsNoEngineSuspectsItself) {
   EXPECT_EQ(run_rounds("----", 10s), "UUUU");
-  EXPECT_EQ(run_rounds("+---", 6ms), "UUUU");
+  EXPECT_EQ(run_rounds("+---", 4ms), "UUUU");
 }
 
 TEST_F(HealthMonitorTest, SilentMajorityGetsTheLongestTimeout) {
@@ -78,9 +113,9 @@ TEST_F(HealthMonitorTest, EngineWithoutAControlConnectionIsDown) {
 }
 
 TEST_F(HealthMonitorTest, TimeoutGrowsAfterARecoveredSilenceAndDecays) {
-  run_rounds("-+++", 24ms);
-  run_rounds("++++", 3ms);
-  EXPECT_EQ(run_rounds("+-++", 30ms), "UUUU");
+  run_rounds("-+++", 6ms);
+  run_rounds("++++", 2ms);
+  EXPECT_EQ(run_rounds("+-++", 16ms), "UUUU");
   run_rounds("++++", 10min);
   EXPECT_EQ(monitor.get_timeout(), config.min_timeout);
 }
@@ -100,73 +135,91 @@ TEST_F(HealthMonitorTest, CapacityShortageShortensTheRecovery) {
   }
   has_capacity_shortage = true;
   EXPECT_EQ(run_rounds("-+++", 200ms), "DUUU");
-  EXPECT_EQ(run_rounds("++++", 24ms), "DUUU");
-  EXPECT_EQ(run_rounds("++++", 3ms), "UUUU");
+  EXPECT_EQ(run_rounds("++++", 10ms), "DUUU");
+  EXPECT_EQ(run_rounds("++++", 2ms), "UUUU");
 }
 
-TEST_F(HealthMonitorTest, EngineThatAnswersOnItsControlConnectionGetsTwiceTheTimeout) {
-  EXPECT_EQ(run_rounds("m+++", 51ms), "UUUU");
-  EXPECT_EQ(run_rounds("m+++", 3ms), "DUUU");
+TEST_F(HealthMonitorTest, EngineThatAnswersOnItsControlConnectionGetsFourTimesTheTimeout) {
+  EXPECT_EQ(run_rounds("m+++", 46ms), "UUUU");
+  EXPECT_EQ(run_rounds("m+++", 2ms), "DUUU");
 }
 
 TEST_F(HealthMonitorTest, MediaDelayOfOneEngineExplainsTheSilenceOfAnother) {
-  EXPECT_EQ(run_rounds("m-++", 51ms), "UUUU");
-  EXPECT_EQ(run_rounds("m-++", 3ms), "DDUU");
+  EXPECT_EQ(run_rounds("m-++", 46ms), "UUUU");
+  EXPECT_EQ(run_rounds("m-++", 2ms), "DDUU");
 }
 
-TEST_F(HealthMonitorTest, ManySilentEnginesGetTwiceTheTimeout) {
-  engines = create_engines(std::vector(8, 1U));
-  run_rounds("++++++++", 1s);
-  EXPECT_EQ(run_rounds("---+++++", 51ms), "UUUUUUUU");
-  EXPECT_EQ(run_rounds("---+++++", 3ms), "DDDUUUUU");
+TEST_F(HealthMonitorTest, ManySilentEnginesGetFourTimesTheTimeout) {
+  start_engines(8, 0ms);
+  EXPECT_EQ(run_rounds("---+++++", 46ms), "UUUUUUUU");
+  EXPECT_EQ(run_rounds("---+++++", 2ms), "DDDUUUUU");
 }
 
 TEST_F(HealthMonitorTest, ShortMediaDelayLengthensTheDetectionOfACrash) {
   run_rounds("m+++", 24ms);
-  run_rounds("++++", 3ms);
-  EXPECT_EQ(run_rounds("+-++", 33ms), "UUUU");
-  EXPECT_EQ(run_rounds("+-++", 3ms), "UDUU");
+  run_rounds("++++", 2ms);
+  EXPECT_EQ(run_rounds("+-++", 34ms), "UUUU");
+  EXPECT_EQ(run_rounds("+-++", 2ms), "UDUU");
 }
 
-TEST_F(HealthMonitorTest, LongMediaDelayAtMostDoublesTheDetectionOfACrash) {
-  run_rounds("m+++", 51ms);
-  run_rounds("++++", 3ms);
-  EXPECT_EQ(run_rounds("+-++", 51ms), "UUUU");
-  EXPECT_EQ(run_rounds("+-++", 3ms), "UDUU");
+TEST_F(HealthMonitorTest, LongMediaDelayLengthensTheDetectionOfACrashAtMostFourfold) {
+  run_rounds("m+++", 46ms);
+  run_rounds("++++", 2ms);
+  EXPECT_EQ(run_rounds("+-++", 46ms), "UUUU");
+  EXPECT_EQ(run_rounds("+-++", 2ms), "UDUU");
 }
 
 TEST_F(HealthMonitorTest, FalseFailuresLengthenTheTimeoutInSteps) {
   run_rounds("-+++", 120ms);
   run_rounds("++++", 120ms);
-  EXPECT_EQ(run_rounds("+-++", 51ms), "UUUU");
-  EXPECT_EQ(run_rounds("+-++", 3ms), "UDUU");
+  EXPECT_EQ(run_rounds("+-++", 46ms), "UUUU");
+  EXPECT_EQ(run_rounds("+-++", 2ms), "UDUU");
   run_rounds("++++", 120ms);
-  EXPECT_EQ(run_rounds("++-+", 78ms), "UUUU");
+  EXPECT_EQ(run_rounds("++-+", 70ms), "UUUU");
 }
 
 TEST_F(HealthMonitorTest, EngineThatIsBusyWithARepinStaysUp) {
-  ASSERT_EQ(run_rounds("-+++", 27ms), "DUUU");
-  EXPECT_EQ(run_rounds("--++", 51ms), "DUUU");
-  EXPECT_EQ(run_rounds("--++", 3ms), "DDUU");
+  ASSERT_EQ(run_rounds("-+++", 12ms), "DUUU");
+  EXPECT_EQ(run_rounds("--++", 46ms), "DUUU");
+  EXPECT_EQ(run_rounds("--++", 2ms), "DDUU");
 }
 
 TEST_F(HealthMonitorTest, EnginesThatCrashTogetherGetTheShortTimeout) {
-  run_rounds("-+++", 6ms);
-  EXPECT_EQ(run_rounds("--++", 27ms), "DDUU");
+  run_rounds("-+++", 4ms);
+  EXPECT_EQ(run_rounds("--++", 12ms), "DDUU");
 }
 
 TEST_F(HealthMonitorTest, SlowRoundsOfANewActiveDoNotDelayTheDetection) {
-  monitor = HealthMonitor(config);
   round_duration = 12ms;
-  // The first round has no replies, and the second only shows the counts from which progress is measured.
-  run_rounds("----", 12ms);
+  take_over();
   EXPECT_EQ(run_rounds("+++-", 36ms), "UUUU");
   EXPECT_EQ(run_rounds("+++-", 12ms), "UUUD");
 }
 
 TEST_F(HealthMonitorTest, SlowRoundsDoNotCountAgainstAnEngineThatHasAnswered) {
   round_duration = 12ms;
-  EXPECT_EQ(run_rounds("+++-", 96ms), "UUUU");
+  EXPECT_EQ(run_rounds("+++-", 60ms), "UUUU");
+}
+
+TEST_F(HealthMonitorTest, NewActiveCountsTheSilenceThatItObservedAsAStandby) {
+  run_rounds("+++-", 10ms);
+  take_over();
+  EXPECT_EQ(run_rounds("+++-", 2ms), "UUUU");
+  EXPECT_EQ(run_rounds("+++-", 2ms), "UUUD");
+}
+
+TEST_F(HealthMonitorTest, OneReplyToTheNewActiveCancelsTheSilenceThatItObservedAsAStandby) {
+  run_rounds("+++-", 10ms);
+  take_over();
+  run_rounds("++++", 2ms);
+  EXPECT_EQ(run_rounds("+++-", 8ms), "UUUU");
+}
+
+TEST_F(HealthMonitorTest, NewActiveKeepsTheTimeoutThatItLearnedAsAStandby) {
+  run_rounds("m+++", 24ms);
+  run_rounds("++++", 2ms);
+  take_over();
+  EXPECT_EQ(run_rounds("+++-", 34ms), "UUUU");
 }
 
 }  // namespace

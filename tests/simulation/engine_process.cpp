@@ -19,6 +19,7 @@ engine::Config make_engine_config(const Topology& topology, std::size_t engine_i
   return {.name = fmt::format("engine-{}", engine_index),
           .media_address = get_host_address(topology.get_engine_host(engine_index)),
           .capacity = topology.engine_capacities[engine_index],
+          .min_timeout = 0ms,
           .groups = make_group_table(topology)};
 }
 

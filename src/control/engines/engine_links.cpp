@@ -270,6 +270,7 @@ Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const pr
     record.set_capacity(registration.capacity());
     record.set_failure_domain(registration.failure_domain());
     if (registration.has_capabilities()) *record.mutable_capabilities() = registration.capabilities();
+    if (registration.has_min_timeout_ms()) record.set_min_timeout_ms(registration.min_timeout_ms());
   }
   if (record.incarnation() != 0 && (record.quota() != offer.quota() || record.is_leaving() != offer.is_leaving())) {
     record.set_quota(offer.quota());

@@ -36,13 +36,17 @@ constexpr int kSlotPrefetchDistance = 2 * kPrefetchDistance;
 
 }  // namespace
 
-void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now) {
-  const auto engines = state_.get_table().get_engines();
-  if (to_underlying(reply.engine) >= engines.size()) return;
+const rules::Engine* find_replying_engine(const rules::RuleTable& table, const dataplane::ProbeReply& reply) {
+  const auto engines = table.get_engines();
+  if (to_underlying(reply.engine) >= engines.size()) return nullptr;
   const rules::Engine& engine = engines[to_underlying(reply.engine)];
-  if (engine.record.incarnation() == to_underlying(reply.incarnation)) {
-    health_.record_reply(engine, reply.consumed_packet_count, now);
-    losses_.at(engine.record.index()) = reply.loss;
+  return engine.record.incarnation() == to_underlying(reply.incarnation) ? &engine : nullptr;
+}
+
+void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now) {
+  if (const rules::Engine* engine = find_replying_engine(state_.get_table(), reply)) {
+    health_.record_reply(*engine, reply.consumed_packet_count, now);
+    losses_.at(engine->record.index()) = reply.loss;
   }
 }
 

@@ -13,6 +13,9 @@
 
 namespace pomona::control {
 
+// Returns nullptr if `reply` is from an incarnation that `table` does not have.
+const rules::Engine* find_replying_engine(const rules::RuleTable& table, const dataplane::ProbeReply& reply);
+
 // On the active, for one epoch: probes the engines, records their health in the table, and moves calls off those that
 // are down, draining or lossy.
 class EngineSupervisor {
@@ -26,6 +29,7 @@ class EngineSupervisor {
         tokens_(tokens),
         health_(config.engine_health) {}
 
+  void inherit_observations(const placement::HealthMonitor& standby) { health_.inherit_observations(standby); }
   void handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now);
   // Called once per `probe_interval`. Without `may_drain`, a call leaves only an engine that is down or refuses it.
   void finish_round(Duration probe_interval, bool may_drain, TimePoint now);
