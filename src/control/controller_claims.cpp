@@ -22,7 +22,7 @@ Result<> Controller::handle_claim_datagram(Bytes body, TimePoint now) {
 
 void Controller::handle_candidate(const dataplane::CandidateHeard& report) {
   ClaimService& claims = active_->claims;
-  if (claims.handle_silent_leg(report)) return;
+  if (claims.handle_silent_leg(report) || active_->tentative_changes.is_reserved(report.source)) return;
   if (const auto check = select_candidate(report, config_, state_, claims)) effects_.send_to_dataplane(*check);
   if (claims.is_waiting()) claims.suspend_caller([this, report] { handle_candidate(report); });
 }

@@ -35,7 +35,9 @@ void mark_pending_legs(const rules::RuleTable& table, const rules::CallDescripti
         std::ranges::any_of(make_leg(call.legs[index], leg).list_exclusive_endpoints(), lacks_claim));
     // Only a confirmation after the grant counts. Before it, another group's call can use and release the endpoint
     // without revoking this leg.
-    if (leg.is_claim_pending() && rule != nullptr && rule->legs[index].is_unconfirmed) leg.set_is_unconfirmed(true);
+    if (leg.is_claim_pending() && rule != nullptr && (was_sending || rule->legs[index].is_unconfirmed)) {
+      leg.set_is_unconfirmed(true);
+    }
   }
 }
 

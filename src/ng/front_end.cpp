@@ -32,9 +32,10 @@ void FrontEnd::receive_datagram(dataplane::ControlDatagram datagram, WallTime no
   if (!command->options.ignored_flags.empty()) ++ignored_option_count_;
   if (command->type == Command::Type::ping) return send_reply(std::move(datagram), make_reply("pong"));
   const control::Fingerprint fingerprint = compute_fingerprint(datagram);
-  if (refused_offers_.contains(fingerprint)) {
-    return send_reply(std::move(datagram),
-                      make_refusal_reply(*command, {control::Outcome::overloaded, "this offer was refused before"}));
+  if (refused_commands_.contains(fingerprint)) {
+    const control::Response refusal{control::Outcome::overloaded, "this command was refused before"};
+    return send_reply(std::move(datagram), command->is_initial_offer() ? make_refusal_reply(*command, refusal)
+                                                                       : make_error_reply(refusal.message));
   }
   if (pending_count_ >= kMaxPendingCount) {
     if (!command->is_initial_offer()) return count_dropped_datagram();
@@ -48,9 +49,9 @@ void FrontEnd::receive_datagram(dataplane::ControlDatagram datagram, WallTime no
 
 void FrontEnd::record_refusal(control::Fingerprint fingerprint) {
   constexpr std::size_t kMaxRefusalCount = 65536;
-  if (refused_offers_.insert(fingerprint).second) refusal_order_.push_back(fingerprint);
+  if (refused_commands_.insert(fingerprint).second) refusal_order_.push_back(fingerprint);
   if (refusal_order_.size() <= kMaxRefusalCount) return;
-  refused_offers_.erase(refusal_order_.front());
+  refused_commands_.erase(refusal_order_.front());
   refusal_order_.pop_front();
 }
 
@@ -81,7 +82,7 @@ void FrontEnd::execute_step(CallQueues::value_type& entry, Transaction::Step ste
   if (auto* request = std::get_if<control::Request>(&step)) {
     return backend_.submit_request(std::move(*request), [this, &entry](const control::Response& response) {
       Transaction& transaction = entry.second.front().transaction;
-      if (response.outcome == control::Outcome::overloaded && transaction.is_initial_offer()) {
+      if (response.outcome == control::Outcome::overloaded && transaction.has_final_refusal()) {
         record_refusal(transaction.get_fingerprint());
       }
       execute_step(entry, transaction.handle_response(response));

@@ -57,8 +57,8 @@ class FrontEnd {
   api::CallBackend& backend_;
   DatagramSender send_datagram_;
   CallQueues queues_;
-  // An overloaded relay cannot commit a refusal, but a delayed copy of the offer must not create the call either.
-  absl::flat_hash_set<control::Fingerprint> refused_offers_;
+  // An overloaded relay cannot commit a refusal, but a delayed copy of the command must have no effect either.
+  absl::flat_hash_set<control::Fingerprint> refused_commands_;
   std::deque<control::Fingerprint> refusal_order_;
   std::size_t pending_count_ = 0;
   std::atomic<std::uint64_t> request_count_ = 0;

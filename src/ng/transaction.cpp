@@ -78,6 +78,7 @@ Transaction::Step Transaction::compute_next_step(const control::Response& respon
   if (phase_ != Phase::reading) return handle_write(response);
   if (response.outcome == Outcome::not_found || response.outcome == Outcome::deleted) return handle_read(nullptr);
   if (response.outcome != Outcome::ok) return make_error_reply(response.message);
+  if (update_refusal_) return make_error_reply(*update_refusal_);
   if (command_.type == Type::list) return make_list_reply(response.calls);
   return handle_read(&response.calls.at(0));
 }
@@ -272,6 +273,7 @@ Transaction::Step Transaction::handle_write(const control::Response& response) {
   const bool is_read_stale = outcome == Outcome::version_mismatch || outcome == Outcome::conflict;
   // A retransmitted first offer shares the refusal of its original, which has then left no call.
   const bool may_lack_call = outcome == Outcome::no_capacity && command_.is_initial_offer() && attempt_count_ == 0;
+  if (may_lack_call) update_refusal_ = response.message;
   if ((is_read_stale || may_lack_call) && ++attempt_count_ < kMaxAttemptCount) return repeat_read();
   if (phase_ == Phase::deleting && outcome == Outcome::not_found) return make_unknown_delete_reply(command_);
   if (phase_ == Phase::deleting && outcome == Outcome::duplicate) return make_reply("ok");

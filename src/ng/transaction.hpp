@@ -20,7 +20,10 @@ class Transaction {
   // description_ refers to command_.
   Transaction(const Transaction&) = delete;
 
-  bool is_initial_offer() const { return command_.is_initial_offer(); }
+  // A copy of a refused delete may still end its call, which is all that its client can want.
+  bool has_final_refusal() const {
+    return command_.has_sdp() || command_.is_media_command() || command_.is_recording_command();
+  }
   control::Fingerprint get_fingerprint() const { return fingerprint_; }
 
   Step get_first_step() const;
@@ -58,6 +61,8 @@ class Transaction {
   // The group had no room for the call. The next read fails if that is due to an outage.
   bool is_group_full_ = false;
   int attempt_count_ = 0;
+  // Why the update of a first offer was refused. That stands if the next read still finds the call.
+  std::optional<std::string> update_refusal_;
   // The reply to send once the write has committed. If absent, it is made from description_ and forwarded_.
   std::optional<Reply> reply_;
   sdp::Description description_;

@@ -56,6 +56,58 @@ TEST_F(RefusalTest, RevertAfterAStartFromDiskLeavesItsLegWaitingForTheSource) {
   EXPECT_TRUE(get_leg("a").awaits_source);
 }
 
+TEST_F(RefusalTest, RevertDoesNotConfirmALegThatWasWaitingForTheSource) {
+  for (replication::MemoryJournalStorage& journal : journals) journal.sync_disk_copy();
+  lose_power();
+  advance_time(100ms);
+  EXPECT_EQ(update_call(describe_recording("a", 3000)), Outcome::engine_refused);
+  EXPECT_TRUE(get_leg("a").awaits_source);
+}
+
+TEST_F(RefusalTest, RevertDoesNotResumeALegThatHadLostItsEndpoint) {
+  create_call(describe_call("b", 1000), 0);
+  execute_request(DeleteCall{"b"});
+  EXPECT_EQ(update_call(describe_recording("a", 3000)), Outcome::engine_refused);
+  EXPECT_TRUE(get_leg("a").awaits_source);
+}
+
+TEST_F(RefusalTest, RevertDoesNotReturnALegToAnEndpointThatAnotherCallHasUsed) {
+  set_deciding(true);
+  const RequestId update = submit_request(UpdateCall{describe_recording("a", 3000), 1});
+  advance_time(20ms);
+  start_epoch(1, {2});
+  wait_until_serving();
+  ASSERT_TRUE(relays[0]->responses.contains(update));
+  const RequestId setup = submit_request(CreateCall{describe_call("b", 1000)});
+  wait_until([&] { return is_answered(setup); });
+  execute_request(DeleteCall{"b"});
+  set_deciding(false);
+  advance_time(6s);
+  EXPECT_EQ(get_rule("a").legs[0].remote.port, 1000);
+  EXPECT_TRUE(get_rule("a").legs[0].is_detached);
+}
+
+TEST_F(RefusalTest, DelayedCopyOfARefusedUpdateHasNoEffect) {
+  proto::Call call = describe_call("a", 3000);
+  call.set_cost(10);
+  proto::Call other = describe_call("b", 2000);
+  other.set_cost(5);
+  other.set_is_emergency(true);
+  for (std::size_t engine = 0; engine < kNodeCount; ++engine) {
+    other.set_id(std::to_string(engine));
+    other.mutable_legs(0)->mutable_remote()->set_port(2000 + 2 * engine);
+    create_call(other, engine);
+  }
+  UpdateCall update{.call = call, .expected_version = 1, .fingerprint = Fingerprint{1}};
+  ASSERT_EQ(execute_request(update).outcome, Outcome::no_capacity);
+  execute_request(DeleteCall{"0"});
+  start_epoch(1, {2});
+  wait_until_serving();
+  EXPECT_TRUE(is_refusal(execute_request(update).outcome));
+  update.fingerprint = Fingerprint{2};
+  EXPECT_EQ(execute_request(update).outcome, Outcome::ok);
+}
+
 TEST_F(RefusalTest, FailedCallAcceptsAChangeThatDoesNotConcernItsEngine) {
   set_engine_error(std::nullopt);
   create_call(describe_recording("b", 2000), 0);

@@ -51,6 +51,20 @@ class NodeTest : public testing::Test {
   std::vector<ScriptedDatagram> held_datagrams;
 };
 
+// As in the revert of an update. Another group's call can use the endpoint and end before the grant.
+TEST_F(NodeTest, LegThatReturnsToAnEndpointWithoutItsClaimWaitsForItsSource) {
+  start_call(1, {"a", {kEndpoint.address, 2000}});
+  const rules::Rule& rule = *groups[1].table->find_rule("a");
+  proto::Call call = rules::parse_call(rule.call);
+  for (const std::uint16_t port : {2000, 1000}) {
+    call.mutable_legs(0)->mutable_remote()->set_port(port);
+    proto::PutRule state;
+    rules::encode_rule(rule, state);
+    mark_pending_legs(*groups[1].table, call, state);
+    EXPECT_EQ(state.legs(0).is_unconfirmed(), port == 1000);
+  }
+}
+
 TEST_F(NodeTest, ClaimTakesOneRoundTripAndItsReleaseLeavesNothing) {
   EXPECT_EQ(start_call(0, {"home", {kEndpoint.address, 2000}}), 0ms);
   EXPECT_LE(start_call(1, {"a", kEndpoint}), 3ms);

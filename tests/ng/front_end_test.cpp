@@ -231,6 +231,19 @@ TEST_F(FrontEnd, NewerCallTakesEndpointUnlessBothShareIt) {
   }
 }
 
+TEST_F(FrontEnd, DelayedCopyOfARefusedCommandHasNoEffectUnlessItIsADelete) {
+  send_offer({"a"}, make_sdp(4000));
+  const std::string answer = encode_command("answer", {"a", "b"}, make_sdp(5000));
+  const std::string teardown = encode_command("delete", {"a"});
+  backend.force_response(control::Response{control::Outcome::overloaded, "too many requests are pending"});
+  for (const std::string& request : {answer, teardown}) EXPECT_THAT(send_datagram(request), HasSubstr("too many"));
+  backend.force_response(std::nullopt);
+  EXPECT_EQ(decode_reply(send_datagram(answer)).at("result"), "error");
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
+  send_datagram(teardown);
+  EXPECT_FALSE(backend.find_record(call_id));
+}
+
 TEST(RefusedOffer, DelayedCopyCreatesNoCallAfterTheOverloadHasEnded) {
   struct OverloadedBackend final : api::CallBackend {
     void submit_request(control::Request /*request*/, api::ResponseHandler handler) override {

@@ -81,10 +81,10 @@ PendingResponse CallService::execute_request(const Request& request) {
 }
 
 void CallService::record_refusal(const Request& request) {
-  const auto* setup = std::get_if<CreateCall>(&request);
-  if (setup != nullptr && setup->fingerprint != Fingerprint::none) {
-    state_.add_tombstone(get_refusal_key(setup->fingerprint));
-  }
+  Fingerprint fingerprint = Fingerprint::none;
+  if (const auto* setup = std::get_if<CreateCall>(&request)) fingerprint = setup->fingerprint;
+  if (const auto* update = std::get_if<UpdateCall>(&request)) fingerprint = update->fingerprint;
+  if (fingerprint != Fingerprint::none) state_.add_tombstone(get_refusal_key(fingerprint));
 }
 
 void CallService::revert_change(const rules::Rule& rule, const proto::UndoRecord& undo) {
@@ -228,12 +228,18 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
   proto::PutRule state;
   rules::encode_rule(rule, state);
   bool releases_endpoint = false;
+  std::uint32_t suspended_leg_mask = 0;
   for (int index = 0; index < std::ssize(call.legs); ++index) {
     const rules::Leg& leg = rule.legs[index];
     const rules::LegDescription& description = call.legs[index];
     apply_endpoint_claim(table_, rule, leg, description, request.claims[index], *state.mutable_legs(index));
+    if (leg.is_detached || leg.is_unconfirmed) suspended_leg_mask |= 1U << index;
     // Unlike a request, a revert does not show that the call still has the endpoint.
-    if (undo != nullptr) state.mutable_legs(index)->set_is_unconfirmed(leg.is_unconfirmed);
+    if (undo != nullptr) {
+      const bool was_suspended = (undo->suspended_leg_mask() & 1U << index) != 0;
+      state.mutable_legs(index)->set_is_unconfirmed(leg.is_unconfirmed ||
+                                                    (was_suspended && description.remote != leg.remote));
+    }
     releases_endpoint |=
         leg.holds_endpoint() && (description.remote != leg.remote || description.remote_rtcp != leg.remote_rtcp);
   }
@@ -256,6 +262,7 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
   std::string previous_call(rule.call.get_bytes());
   PendingResponse result = put_rule(std::move(state), call, route, request.fingerprint);
   result.undo->set_previous_call(std::move(previous_call));
+  result.undo->set_suspended_leg_mask(suspended_leg_mask);
   result.undo->set_previous_service_start_time_us(previous_service_start_time.count());
   // With the same settings, an engine that refuses its call would refuse it without the update, too.
   const bool is_refusable = rule.is_direct() ? rule.pin.is_set()

@@ -19,8 +19,8 @@ class CallService {
   // Returns the response to send once the open transaction has committed. A refusal changes nothing. It is void
   // if the request has left the ClaimService waiting.
   PendingResponse execute_request(const Request& request);
-  // Makes the refusal of a setup with a fingerprint final. Its client reuses the endpoint, so a delayed copy that was
-  // admitted would detach a live call.
+  // Makes the refusal of a setup or update with a fingerprint final. Its client reuses the endpoint, so a delayed copy
+  // that was admitted would detach a live call.
   void record_refusal(const Request& request);
   // Undoes the tentative change of `rule`, and makes that refusal final.
   void revert_change(const rules::Rule& rule, const proto::UndoRecord& undo);

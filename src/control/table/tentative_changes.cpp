@@ -45,7 +45,24 @@ TentativeChanges::Change& TentativeChanges::insert_change(const rules::Rule& rul
   change.is_replicated = is_replicated;
   change.wait = AcceptanceWait(rule);
   check_invariant(changes_by_call_.emplace(change.call_key, &change).second, "a call has one tentative change");
+  reserve_endpoints(change, rule);
   return change;
+}
+
+void TentativeChanges::reserve_endpoints(Change& change, const rules::Rule& rule) {
+  if (change.undo.previous_call().empty()) return;
+  const rules::CallDescription previous = rules::parse_call_description(change.undo.previous_call());
+  for (std::size_t index = 0; index < rule.legs.size(); ++index) {
+    const rules::LegDescription& leg = previous.legs[index];
+    if (leg.shares_endpoint || !leg.remote.is_specified() || (change.undo.suspended_leg_mask() & 1U << index) != 0) {
+      continue;
+    }
+    for (const Endpoint endpoint : {leg.remote, leg.remote_rtcp}) {
+      if (endpoint == rule.legs[index].remote || endpoint == rule.legs[index].remote_rtcp) continue;
+      const std::uint64_t key = rules::pack_endpoint(endpoint);
+      if (changes_by_endpoint_.emplace(key, &change).second) change.reserved_endpoints.push_back(key);
+    }
+  }
 }
 
 void TentativeChanges::add_change(PendingResponse pending, bool replicates_record) {
@@ -81,6 +98,7 @@ TentativeChanges::Change* TentativeChanges::find_preceding_change(const Request&
   // A revert could not return an endpoint that a third call has taken meanwhile.
   for (const rules::LegDescription& leg : call->legs) {
     for (const Endpoint endpoint : {leg.remote, leg.remote_rtcp}) {
+      if (is_reserved(endpoint)) return changes_by_endpoint_.at(rules::pack_endpoint(endpoint));
       Change* change = find_change(find_displaced_call(table_, rule, leg, endpoint));
       if (change != nullptr && !change->undo.detached_legs().empty()) return change;
     }
@@ -155,6 +173,7 @@ TentativeChanges::Released TentativeChanges::decide_changes(const GroupState& gr
     if (change.response) released.responses.push_back(std::move(*change.response));
     std::ranges::move(change.deferred_requests, std::back_inserter(released.requests));
     changes_by_call_.erase(change.call_key);
+    for (const std::uint64_t key : change.reserved_endpoints) changes_by_endpoint_.erase(key);
     return true;
   };
   for (auto change = changes_.begin(); change != changes_.end();) {

@@ -39,6 +39,8 @@ class TentativeChanges {
   void add_change(PendingResponse pending, bool replicates_record);
   // Keeps a copy of `request` and returns true if it has to wait for a decision.
   bool defer_request(const WaitingRequest& request);
+  // Returns whether the revert of a change would return a leg to `endpoint`. No other call may use it until then.
+  bool is_reserved(Endpoint endpoint) const { return changes_by_endpoint_.contains(rules::pack_endpoint(endpoint)); }
   // Accepts or reverts each committed change on which the engines have decided.
   Released decide_changes(const GroupState& group, RefusalFinder find_refusal, RevertHandler revert_change,
                           TimePoint now);
@@ -52,6 +54,8 @@ class TentativeChanges {
     rules::CallKey call_key{};
     proto::UndoRecord undo;
     bool is_replicated = false;
+    // Its keys in changes_by_endpoint_.
+    std::vector<std::uint64_t> reserved_endpoints;
     // Empty if the change was inherited.
     std::optional<PendingResponse> response;
     std::vector<WaitingRequest> deferred_requests;
@@ -66,6 +70,7 @@ class TentativeChanges {
   };
 
   Change& insert_change(const rules::Rule& rule, proto::UndoRecord undo, bool is_replicated);
+  void reserve_endpoints(Change& change, const rules::Rule& rule);
   Change* find_change(const rules::Rule* rule) const;
   // Returns the change whose decision `request` has to wait for.
   Change* find_preceding_change(const Request& request) const;
@@ -83,6 +88,7 @@ class TentativeChanges {
   const EngineSessions& sessions_;
   std::list<Change> changes_;
   absl::flat_hash_map<rules::CallKey, Change*> changes_by_call_;
+  absl::flat_hash_map<std::uint64_t, Change*> changes_by_endpoint_;
   std::size_t request_count_ = 0;
 };
 
