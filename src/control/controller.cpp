@@ -215,6 +215,7 @@ void Controller::step_down() {
     release_dataplane_commands(transaction);
   }
   uncommitted_response_count_ = 0;
+  inherited_ended_calls_.clear();
   repin_window_ = {};
   if (assignment_.role != Role::active) {
     report_event({.type = Event::Type::step_down, .cause = std::string(to_string(assignment_.cause))});

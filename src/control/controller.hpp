@@ -154,6 +154,8 @@ class Controller {
   TimePoint election_time_;
   // Of the last step that has loaded the journal.
   TimePoint load_time_ = TimePoint::min();
+  // By the entries that this relay has applied as a new active. Those commit only with the first entry of its epoch.
+  std::vector<EndedCall> inherited_ended_calls_;
   // When the data plane last became active.
   TimePoint activation_time_;
   // The next slot whose leg has to be checked against changed prefixes.

@@ -46,12 +46,16 @@ Status Controller::get_status() const {
 void Controller::report_ended_calls(Transaction& transaction, bool is_on_active) {
   // A joining relay is catching up, and has no statistics of these calls.
   if (assignment_.role == failover::Role::joining || replica_.is_loading()) return;
+  if (is_on_active) {
+    for (EndedCall& call : std::exchange(inherited_ended_calls_, {})) effects_.report_call_end(std::move(call));
+  }
+  const bool is_inherited = !is_on_active && assignment_.role == failover::Role::active;
   for (EndedCall& call : transaction.ended_calls) {
     // The entry is from the journal, whose last ones are applied later, and the previous process has reported it.
     if (group_clock_.origin + call.end_time <= load_time_) continue;
     call.clock = group_clock_;
     call.is_on_active = is_on_active;
-    effects_.report_call_end(std::move(call));
+    is_inherited ? inherited_ended_calls_.push_back(std::move(call)) : effects_.report_call_end(std::move(call));
   }
 }
 

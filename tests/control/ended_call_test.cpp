@@ -58,6 +58,7 @@ TEST_F(EndedCallTest, SuccessorReportsAnErasureWhoseCommitItWasNotTold) {
   start_epoch(1, {2});
   wait_until_serving();
   ASSERT_EQ(relays[1]->ended_calls.size(), 1U);
+  EXPECT_FALSE(relays[1]->ended_calls[0].is_on_active);
   EXPECT_EQ(relays[1]->ended_calls[0].end_epoch, relays[1]->ended_calls[0].creation_epoch);
 }
 
@@ -94,6 +95,24 @@ TEST_F(EndedCallTest, ErasureThatNeverCommitsIsNotReported) {
   advance_time(100ms);
   EXPECT_THAT(list_calls(), ElementsAre("a"));
   for (const auto& relay : relays) EXPECT_THAT(relay->ended_calls, IsEmpty());
+}
+
+TEST_F(EndedCallTest, InheritedErasureThatNeverCommitsIsNotReported) {
+  create_call(describe_call("a", 1000), 0);
+  relays[2]->is_running = witness->is_running = false;
+  submit_request(DeleteCall{"a"});
+  advance_time(10ms);
+  start_epoch(1, {2});
+  advance_time(10ms);
+  ASSERT_EQ(get_table().find_rule("a"), nullptr);
+  for (const auto& relay : relays) relay->peer_messages = {};
+  relays[2]->is_running = witness->is_running = true;
+  start_epoch(2, {0, 1});
+  wait_until_serving();
+  advance_time(100ms);
+  ASSERT_EQ(execute_request(DeleteCall{"a"}).outcome, Outcome::ok);
+  advance_time(100ms);
+  for (const auto& relay : relays) EXPECT_EQ(relay->ended_calls.size(), 1U);
 }
 
 TEST(EngineHistory, KeepsItsFirstChangesTheLastOneAndTheCounts) {
