@@ -102,9 +102,9 @@ DigitMatch DigitMapper::classify_packet(const DigitPacket& packet, StreamTime pr
       return *match;
   }
   if (has_inherited_position_ && !packet.has_known_start && !(packet.header.marker && packet.is_first())) {
-    const StreamTime tolerance = packet.claims_start() || is_same_source ? 0ms : kStartTimeTolerance;
-    if (packet.estimate_start_time() - tolerance < predecessor_end_time ||
-        (!digits_[0] && packet.may_follow_stall(inherited_sequence_))) {
+    const bool has_exact_start = packet.claims_start() || is_same_source || packet.follows_own_audio;
+    if (packet.estimate_start_time() - (has_exact_start ? 0ms : kStartTimeTolerance) < predecessor_end_time ||
+        (!digits_[0] && !packet.follows_own_audio && packet.may_follow_stall(inherited_sequence_))) {
       return DigitMatch::unknown_timestamp;
     }
   }

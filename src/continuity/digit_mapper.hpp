@@ -29,6 +29,8 @@ struct DigitPacket {
   std::uint32_t output_sequence = 0;
   // The committed mapping gives its digit a timestamp, as it did on every relay.
   bool has_known_start = false;
+  // Its counters show that the digit began after audio which this relay has sent.
+  bool follows_own_audio = false;
   // The only source from which earlier packets of the digit can still arrive, if that is known.
   std::optional<Ssrc> start_ssrc;
 

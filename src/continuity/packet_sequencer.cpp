@@ -33,7 +33,8 @@ StreamTime PacketSequencer::get_release_time(const Arrival& arrival, std::int32_
   gap_ = {arrival.time, header.sequence_number, static_cast<std::uint8_t>(missing_count)};
   const StreamTime timeout =
       std::clamp<StreamTime>(due_time - arrival.time + kWaitTimeout, reorder_timeout_, kMaxReorderTimeout);
-  const StreamTime end_time = arrival.time.extend_near(now) + timeout;
+  // A packet that a successor has held for the whole timeout may have its predecessor just behind it in that queue.
+  const StreamTime end_time = std::max(arrival.time.extend_near(now) + timeout, wait_ ? now : now + 1ms);
   if (now < end_time) start_wait(header, end_time);
   return end_time;
 }

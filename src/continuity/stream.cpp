@@ -22,6 +22,9 @@ void Stream::set_parameters(const StreamParameters& parameters) {
   if (parameters.pin_token != parameters_.pin_token) {
     local_.digits.end_source();
     local_.sequencer.end_source();
+    if (local_.proposal && mapping_ && local_.proposal->digit != mapping_->digit) {
+      local_.is_digit_anchor_unused = local_.is_installed_digit_unused;
+    }
     clear_proposal();
   }
   check_invariant(parameters.payload_types.get_default_clock_rate() != 0 && parameters.ptime_ms != 0,
@@ -90,7 +93,8 @@ bool Stream::precedes_sent_packet(const packet::RtpHeader& header, const Context
   if (!is_current_source(header.ssrc) || local_.is_blocked) return false;
   const RtpCounters sent =
       local_.has_sent_packet ? RtpCounters{hot_.highest_sequence, hot_.highest_timestamp} : passed_;
-  return map_counters(header).is_within({sent.sequence - 1, sent.timestamp - 1});
+  // A stopped clock repeats its timestamp.
+  return map_counters(header).is_within({sent.sequence - 1, sent.timestamp});
 }
 
 Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payload, StreamTime arrival_time,
@@ -241,6 +245,7 @@ void Stream::propose_mapping(Mapping mapping, const Context& context, std::optio
   mapping.position =
       make_position(mapping.checkpoint, keeps_clock ? StreamTime{local_.peak_lead} : 0ms, highest, context.now);
   mapping.position_epoch = context.reports_positions ? context.epoch : Epoch{};
+  local_.is_installed_digit_unused = local_.is_digit_anchor_unused;
   local_.proposal = mapping;
   local_.proposal_time = context.now;
   local_.has_unsent_proposal = true;

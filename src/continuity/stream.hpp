@@ -144,7 +144,7 @@ class Stream {
   // know that.
   bool is_late_or_duplicate(const packet::RtpHeader& header, const Context& context) const;
 
-  // Returns whether both counters of `header` are behind those of a packet that some relay has sent.
+  // Returns whether some relay has sent a packet with a higher sequence number, and no lower timestamp, than `header`.
   bool precedes_sent_packet(const packet::RtpHeader& header, const Context& context);
 
   std::optional<SourceView> find_source(const Context& context);
@@ -183,9 +183,13 @@ class Stream {
     bool is_source_new : 1 = false;
     // This relay has proposed a DigitAnchor for a new digit, and sent no event since.
     bool is_digit_anchor_unused : 1 = false;
+    // Its value for the installed mapping, while a proposal is pending.
+    bool is_installed_digit_unused : 1 = false;
     bool has_proposed_digit : 1 = false;
     // This relay has proposed an anchor whose SSRC differs from that of an earlier one.
     bool has_replaced_source : 1 = false;
+    // After a switchover, this relay has replaced the inherited anchor by another one of the same source.
+    bool has_replaced_inherited_anchor : 1 = false;
     // Rises with each correction of the source's clock, and falls by one per check_window().
     std::uint8_t correction_score = 0;
     // Of the latest audio packet that did not take the fast path.
@@ -201,8 +205,10 @@ class Stream {
     std::optional<ShortTime> lagging_audio_time;
     PacketSequencer sequencer;
     DigitMapper digits;
-    // That of the anchor which the latest source replaced, if has_replaced_source.
+    // That of the anchor which the latest source replaced, if has_replaced_source. Otherwise these two are those of the
+    // inherited anchor, if has_replaced_inherited_anchor.
     std::uint32_t previous_timestamp_offset = 0;
+    std::uint32_t previous_first_timestamp = 0;
     std::optional<Mapping> proposal;
   };
 
@@ -307,6 +313,8 @@ class Stream {
   std::uint32_t select_insertion_timestamp(std::optional<std::uint32_t> segment_timestamp, StreamTime now) const;
   bool is_inherited_digit_overtaken(const DigitPacket& packet) const;
   bool precedes_fixed_digit(const packet::RtpHeader& audio, std::uint32_t max_delay) const;
+  bool is_unanchored_source(Ssrc ssrc) const;
+  std::optional<std::uint32_t> find_inherited_timestamp(const DigitPacket& packet, StreamTime now) const;
   std::optional<std::uint32_t> find_anchored_timestamp(const DigitPacket& packet) const;
   std::optional<std::uint32_t> map_digit_timestamp(const DigitPacket& packet, StreamTime now) const;
   bool is_derivable(const DigitAnchor& digit, bool is_inserted) const;

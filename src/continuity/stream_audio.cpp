@@ -219,6 +219,8 @@ Verdict Stream::start_source(InputPacket& packet, const Context& context) {
     return Verdict::hold;
   }
   local_.is_blocked = true;
+  // If another pin cancels the anchor, the offsets still show which packets this one has overtaken.
+  hot_.sequence_offset = local_.proposal->anchor.sequence_offset;
   emit_audio(packet, start);
   return Verdict::forward;
 }
@@ -264,6 +266,11 @@ Verdict Stream::propose_anchor(const Arrival& arrival, std::uint32_t clock_rate,
   if (mapping_ && header.ssrc != mapping_->anchor.source_ssrc) {
     local_.has_replaced_source = true;
     local_.previous_timestamp_offset = hot_.timestamp_offset;
+  } else if (context.follows_switchover && is_anchored() && local_.proposal_count == 0 &&
+             mapping_->timing == Timing::source) {
+    local_.has_replaced_inherited_anchor = true;
+    local_.previous_timestamp_offset = mapping_->anchor.timestamp_offset;
+    local_.previous_first_timestamp = mapping_->anchor.first_timestamp;
   }
   std::uint32_t input_sequence = header.sequence_number;
   if (mapping_ && header.ssrc == mapping_->anchor.source_ssrc) {

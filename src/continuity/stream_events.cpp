@@ -30,6 +30,11 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
                                   std::max(mapping_->anchor.time.extend_near(now), context.predecessor_end_time)) {
     digit_packet.start_ssrc = packet.header.ssrc;
   }
+  const std::int32_t mapped_step = subtract_serial(mapped.sequence, hot_.highest_sequence);
+  const bool continues_source = is_unanchored_source(packet.header.ssrc) && local_.has_sent_packet;
+  digit_packet.follows_own_audio = continues_source && get_audio_time() - context.predecessor_end_time > 0ms &&
+                                   mapped_step > 0 && mapped_step <= kMaxNeighborDistance &&
+                                   subtract_serial(mapped.timestamp, hot_.highest_timestamp) > 0;
   // A digit that audio has overtaken as a whole is inserted at its end.
   const bool is_late = is_anchored_source && is_late_event(digit_packet, mapped, now);
   if (is_late && (!event->is_end || local_.digits.may_have_passed(digit_packet))) {
@@ -43,7 +48,8 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
 
   if (is_inherited_digit_overtaken(digit_packet)) return Verdict::repeated_digit;
   const auto anchored_timestamp = find_anchored_timestamp(digit_packet);
-  const auto mapped_timestamp = fits_anchor ? map_digit_timestamp(digit_packet, now) : std::nullopt;
+  auto mapped_timestamp = fits_anchor ? map_digit_timestamp(digit_packet, now) : std::nullopt;
+  if (fits_anchor && !mapped_timestamp) mapped_timestamp = find_inherited_timestamp(digit_packet, now);
   // A digit that is as old as its anchor may have begun on the previous source.
   digit_packet.has_known_start = (anchored_timestamp && !local_.is_digit_anchor_unused) ||
                                  (mapped_timestamp && mapped_timestamp != mapping_->anchor.first_timestamp);
@@ -52,8 +58,9 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
     const StreamTime end_time = packet.arrival_time + kMaxUndecidedTime;
     return match == DigitMatch::undecided && now < end_time ? wait_until(end_time) : Verdict::late_or_duplicate;
   }
-  const std::int32_t step = is_inserted ? local_.digits.get_sequence_step(digit_packet, match)
-                                        : subtract_serial(sequence, hot_.highest_sequence);
+  // The digit's own packets are not consecutive if audio is interleaved.
+  const bool has_mapped_step = !is_inserted || (continues_source && mapped_step == 1);
+  const std::int32_t step = has_mapped_step ? mapped_step : local_.digits.get_sequence_step(digit_packet, match);
   if (const auto verdict = wait_for_predecessors(packet, step, now)) {
     // The missing audio may need a new anchor, and only the present one gives an inherited digit its timestamp.
     const bool depends_on_anchor = local_.digits.is_history_inherited() && !is_inserted && !anchored_timestamp &&
@@ -83,6 +90,7 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
   if (const auto verdict = wait_for_window(packet, {sequence, digit.output_timestamp}, context)) return *verdict;
 
   if (is_inserted) ++hot_.sequence_offset;
+  if (continues_source) hot_.sequence_offset = sequence - packet.header.sequence_number;
   const bool is_segment = segment_timestamp || local_.digits.expects_segment();
   packet.header.marker = match == DigitMatch::new_digit &&
                          (packet.header.marker || (local_.digits.may_have_dropped_start(digit_packet) && !is_segment));
@@ -168,11 +176,34 @@ bool Stream::is_inherited_digit_overtaken(const DigitPacket& packet) const {
   }
   const std::uint32_t timestamp = mapping_->digit->output_timestamp;
   const StreamTime age = -mapping_->checkpoint.get_timestamp_lead(timestamp, packet.estimate_start_time());
-  const bool follows_audio = is_current_source(packet.header.ssrc) && !local_.lacks_offsets &&
-                             subtract_serial(map_counters(packet.header).timestamp, hot_.highest_timestamp) > 0;
+  const bool is_mapped = is_current_source(packet.header.ssrc) && !local_.lacks_offsets;
+  const RtpCounters mapped = map_counters(packet.header);
+  const bool follows_audio = is_mapped && subtract_serial(mapped.timestamp, hot_.highest_timestamp) > 0;
+  const bool is_reordered = is_mapped && hot_.highest_sequence - mapped.sequence < kMaxNeighborDistance;
   // A start that follows the audio has not been sent, and audio that follows the start may be interleaved.
-  return subtract_serial(timestamp, hot_.highest_timestamp) < 0 && age < kMinReplayInterval &&
-         packet.header.marker != follows_audio;
+  return subtract_serial(timestamp, hot_.highest_timestamp) < 0 &&
+         ((age < kMinReplayInterval && packet.header.marker != follows_audio) ||
+          (is_reordered && !packet.header.marker));
+}
+
+// Returns whether `ssrc` is that of an anchor which has ended. The sender of a bridged call goes on under a new pin.
+bool Stream::is_unanchored_source(Ssrc ssrc) const {
+  return has_anchor_of_earlier_pin() && ssrc == mapping_->anchor.source_ssrc;
+}
+
+// Returns the timestamp that the previous active has given a digit in progress, if this relay has replaced that relay's
+// anchor before it received any packet of the digit.
+std::optional<std::uint32_t> Stream::find_inherited_timestamp(const DigitPacket& packet, StreamTime now) const {
+  if (!local_.has_replaced_inherited_anchor || local_.has_replaced_source || !local_.digits.is_history_inherited() ||
+      packet.header.marker || !mapping_->anchor.starts_after(map_counters(packet.header).timestamp, now)) {
+    return std::nullopt;
+  }
+  const std::uint32_t timestamp = packet.header.timestamp + local_.previous_timestamp_offset;
+  const bool was_mapped = subtract_serial(timestamp, local_.previous_first_timestamp) > 0 &&
+                          mapping_->anchor.starts_after(timestamp, now) &&
+                          mapping_->checkpoint.get_timestamp_lead(timestamp, now) >= -kMaxTimestampAge &&
+                          include_digits(timestamp - 1, now) == timestamp - 1;
+  return was_mapped ? std::optional(timestamp) : std::nullopt;
 }
 
 // Returns whether `audio` is at most `max_delay` ticks before a digit that this relay has yet to send, and whose
@@ -235,7 +266,7 @@ Verdict Stream::propose_digit(const DigitAnchor& digit, bool is_new, bool is_ins
   if (local_.proposal) return Verdict::hold;
   Mapping mapping = copy_mapping();
   const bool starts_digit = mapping.digit != digit && is_new;
-  if (mapping.digit != digit) local_.is_digit_anchor_unused = starts_digit;
+  const bool is_unused = mapping.digit != digit ? starts_digit : local_.is_digit_anchor_unused;
   // The anchored source needs a new anchor if its counters have jumped, or if a packet above an inherited position
   // overtakes it.
   if (local_.is_position_inherited || (starts_digit && has_counter_jump)) {
@@ -255,6 +286,7 @@ Verdict Stream::propose_digit(const DigitAnchor& digit, bool is_new, bool is_ins
   }
   start_above_position(mapping);
   propose_mapping(mapping, context, RtpCounters{sequence, digit.output_timestamp});
+  local_.is_digit_anchor_unused = is_unused;
   return Verdict::hold;
 }
 

@@ -73,20 +73,6 @@ TEST_F(StreamLimitTest, KnownIssueSequenceStepReaches3000AfterAMinuteWithoutAnAc
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(step, 3000), "step");
 }
 
-TEST_F(StreamLimitTest, KnownIssueSwitchoverCutsADigitIfItsFirstAudioNeedsANewAnchor) {
-  send_digit(source, 1, 0, 3);
-  const StreamTime start_time = context.now - 60ms;
-  Source events = source;
-  switch_over();
-  source.timestamp_origin += 8000;
-  send_audio(source, 1, 1ms);
-  events.sequence_number = source.sequence_number;
-  const std::size_t packet_count = output.size();
-  advance_time(19ms);
-  send_packet(events.make_event(1, start_time, 4));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output.size(), packet_count + 1), "packet_count");
-}
-
 TEST(StreamLimit, SequenceStepOfASilentStreamIsAtMost29WhileItsPositionIsValid) {
   for (StreamTime silence = 300ms; silence < 400ms; silence += 10ms) {
     LimitHarness harness;
