@@ -92,6 +92,17 @@ void Environment::send_heartbeat(Endpoint source, Endpoint destination, const st
 
 void Environment::record_chosen_view(std::size_t group, const failover::View& view) {
   failover::View& latest = chosen_views[group];
+  const auto get_files = [&](failover::VoterMember voter) -> VoterFiles& {
+    return voter_files[topology.get_voter_host(group, voter.id)][static_cast<GroupId>(group)];
+  };
+  const auto has_lost_epoch = [&](failover::VoterMember voter) {
+    return get_files(voter).is_disk_replaced && !latest.voters.contains(voter) &&
+           !latest.has_journal(voter.id, get_files(voter).journal_id);
+  };
+  // The same files would start a new group, or one that has not run since the backup, so no design knows the epoch.
+  if (view.journals.empty() && view.epoch <= latest.epoch && std::ranges::all_of(view.voters.current, has_lost_epoch)) {
+    forget_views(group);
+  }
   // Founders that have lost their votes may choose a used epoch, but must not serve in it.
   const bool is_founding = view.journals.empty() || latest.journals.empty();
   check_promise(view.epoch != latest.epoch || view.active == latest.active || is_founding,
@@ -99,6 +110,10 @@ void Environment::record_chosen_view(std::size_t group, const failover::View& vi
   if (std::pair(view.epoch, view.sequence) <= std::pair(latest.epoch, latest.sequence)) return;
   if (view.epoch > latest.epoch) checker.record_stored_epoch(group, to_underlying(latest.epoch) + 1);
   latest = view;
+  for (const failover::VoterMember voter : view.voters.current) {
+    if (view.has_journal(voter.id, get_files(voter).journal_id) && get_files(voter).vote.load_vote().incarnation == voter.incarnation)
+      get_files(voter).is_disk_replaced = false;
+  }
   handle_view_change(group);
 }
 

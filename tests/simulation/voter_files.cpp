@@ -49,6 +49,7 @@ void VoterFiles::lose_power(RandomStream& random) {
 
 void VoterFiles::erase_disk() {
   vote.replace_vote({});
+  is_disk_replaced = true;
   journal.disk_copy.clear();
   durable_time = TimePoint::min();
   is_disk_copy_intact = false;
@@ -56,6 +57,7 @@ void VoterFiles::erase_disk() {
 
 void VoterFiles::restore_backup() {
   vote.restore_backup(backup_.vote);
+  is_disk_replaced = true;
   journal.disk_copy = backup_.disk_copy;
   // The runtime file takes precedence, and may have come from a damaged disk copy.
   durable_time = std::min(durable_time, backup_.durable_time);

@@ -37,6 +37,8 @@ class VoterFiles {
   TimePoint durable_time = TimePoint::min();
   // No fault has changed the disk copy since its last sync.
   bool is_disk_copy_intact = false;
+  // The disk has been erased or restored since a view last named its vote and its journal.
+  bool is_disk_replaced = false;
 
  private:
   struct Backup {
