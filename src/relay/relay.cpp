@@ -94,6 +94,7 @@ Result<> Relay::reload_config(const RelayConfig& config) {
   }
   spdlog::set_level(config.log_level);
   config_.control.secret.rotate_to(config.control.secret);
+  config_.control.group_prefixes = config.control.group_prefixes;
   control_.post_config(config);
   heartbeat_.post_config(config);
   return {};

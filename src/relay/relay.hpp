@@ -44,7 +44,8 @@ class Relay final : private api::Backend {
   void recover_group(api::ResponseHandler handler) override;
 
   // As of start-up.
-  const RelayConfig config_;
+  // reload_config changes the secret, and control.group_prefixes, which no other thread reads here.
+  RelayConfig config_;
   const std::unique_ptr<port::Port> port_;
   InterfaceMonitor interface_monitor_;
   dataplane::Dataplane dataplane_;

@@ -260,6 +260,26 @@ void read_groups(const Table& root, RelayConfig& config) {
   }
 }
 
+// Groups without addresses exchange no claims, so the legs that stay could send to the ports of the new home's calls.
+Result<> check_prefix_change(const RelayConfig& current, const RelayConfig& next) {
+  if (next.api.groups.size() == 1 || !next.control.group_addresses.empty()) return {};
+  const auto is_own_address = [](const RelayConfig& config, Ipv4Address address) {
+    return find_owner_group(config.control.group_prefixes, address) == config.failover.group;
+  };
+  for (const RelayConfig* config : {&current, &next}) {
+    for (const auto& [prefix, group] : config->control.group_prefixes) {
+      // An address has the owner of the one before it, unless a prefix starts or ends there.
+      const auto size = static_cast<std::uint32_t>(std::uint64_t{1} << (32 - prefix.length));
+      for (const Ipv4Address address : {prefix.address, prefix.address + size}) {
+        if (!is_own_address(current, address) || is_own_address(next, address)) continue;
+        return make_error("sbc_prefixes: {} can leave group {} only if each entry of groups has an address",
+                          to_string(address), to_underlying(current.failover.group));
+      }
+    }
+  }
+  return {};
+}
+
 void read_sbc_limits(const Table& root, std::vector<control::SbcLimit>& limits) {
   constexpr std::size_t kMaxSbcCount = 1024;
   constexpr std::size_t kMaxNameSize = 128;
@@ -402,8 +422,10 @@ Result<> check_reloadable(const RelayConfig& current, const RelayConfig& next) {
   for (const auto& [key, value] : current.fixed_values) {
     if (next.fixed_values.at(key) != value) changed_keys.push_back(key);
   }
-  if (changed_keys.empty()) return current.control.secret.check_rotation(next.control.secret);
-  return make_error("a change of {} needs a restart", fmt::join(changed_keys, ", "));
+  if (!changed_keys.empty()) return make_error("a change of {} needs a restart", fmt::join(changed_keys, ", "));
+  return check_prefix_change(current, next).and_then([&] {
+    return current.control.secret.check_rotation(next.control.secret);
+  });
 }
 
 std::string format_relay_name(RelayId id) { return fmt::format("relay-{}", to_underlying(id)); }

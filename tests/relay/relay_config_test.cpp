@@ -167,6 +167,21 @@ TEST_F(RelayConfigTest, ReloadRefusesOnlyKeysThatNeedRestart) {
   EXPECT_EQ(result.error(), "a change of media needs a restart");
 }
 
+TEST_F(RelayConfigTest, ReloadMovesAPrefixOnlyBetweenGroupsWithAddresses) {
+  const auto check_groups = [&](const std::string& own_prefix, const std::string& other_entry) {
+    const std::string text = fmt::format("sbc_prefixes = '{}'\n{}\n#", own_prefix, other_entry);
+    return check_reloadable(parse_example().value(), parse_example("sbc_prefixes =", text).value());
+  };
+  const std::string other_group = "[[groups]]\nid = 1\nsbc_prefixes = ";
+  EXPECT_TRUE(check_groups("198.51.100.128/27", ""));
+  EXPECT_TRUE(check_groups("198.51.100.128/26", other_group + "'198.51.100.128/25'"));
+  EXPECT_THAT(check_groups("198.51.100.128/27", other_group + "[]").error(),
+              HasSubstr("198.51.100.160 can leave group 0 only if each entry of groups has an address"));
+  EXPECT_FALSE(check_groups("198.51.100.128/26", other_group + "'198.51.100.130/32'"));
+  EXPECT_TRUE(check_groups("198.51.100.128/26", "address = '198.51.100.64'\n" + other_group +
+                                                    "'198.51.100.130/32'\naddress = '198.51.100.96'"));
+}
+
 TEST_F(RelayConfigTest, ReloadAcceptsOnlyTheNextStepOfASecretRotation) {
   directory.write_file("next.secret", "secret-fedcba9876543210");
   std::vector<RelayConfig> steps;

@@ -260,15 +260,16 @@ TEST_F(RelayProcessTest, SighupAppliesGroupPrefixesOnlyFromReloadableFile) {
   start_group(1);
   const auto reload_and_create_call = [&](int worker_count, const std::string& expected_log) {
     std::ofstream(write_config(0, 1, worker_count), std::ios::app)
-        << "[[groups]]\nid = 7\nsbc_prefixes = '198.19.7.0/24'\n";
+        << "[[groups]]\nid = 7\nsbc_prefixes = '198.18.7.0/24'\n";
     relays[0].process->send_signal(SIGHUP);
     EXPECT_TRUE(wait_for_log(0, expected_log));
     return send_request(0, "PUT", "/v1/calls/a",
-                        R"({"legs": [{"remote": "198.19.7.1:4000", "codec": "PCMU"}], "service": {"type": "echo"}})")
+                        R"({"legs": [{"remote": "198.18.7.1:4000", "codec": "PCMU"}], "service": {"type": "echo"}})")
         .body;
   };
-  EXPECT_THAT(reload_and_create_call(3, "event=reload_failed .*media needs a restart"), HasSubstr("no_capacity"));
-  EXPECT_THAT(reload_and_create_call(2, "event=reloaded"), HasSubstr("wrong_group"));
+  EXPECT_THAT(reload_and_create_call(3, "event=reload_failed .*media needs a restart"),
+              HasSubstr("belongs to no group"));
+  EXPECT_THAT(reload_and_create_call(2, "event=reloaded"), HasSubstr("belongs to group 7"));
 }
 
 TEST_F(RelayProcessTest, RefusesPeerAndEngineWithWrongSecret) {

@@ -111,7 +111,8 @@ void Environment::record_chosen_view(std::size_t group, const failover::View& vi
   if (view.epoch > latest.epoch) checker.record_stored_epoch(group, to_underlying(latest.epoch) + 1);
   latest = view;
   for (const failover::VoterMember voter : view.voters.current) {
-    if (view.has_journal(voter.id, get_files(voter).journal_id) && get_files(voter).vote.load_vote().incarnation == voter.incarnation)
+    if (view.has_journal(voter.id, get_files(voter).journal_id) &&
+        get_files(voter).vote.load_vote().incarnation == voter.incarnation)
       get_files(voter).is_disk_replaced = false;
   }
   handle_view_change(group);
