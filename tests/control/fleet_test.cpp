@@ -171,6 +171,17 @@ TEST_F(FleetTest, LiveCallRegainsItsEndpointFromAStaleSetupOfAnotherGroup) {
   EXPECT_TRUE(get_leg(2, stale).is_detached);
 }
 
+TEST_F(FleetTest, OrderedCallRegainsItsEndpointOnceTheSetupThatRevokedItIsGone) {
+  const proto::Call live = create_call(1, get_endpoint(0));
+  const proto::Call later = describe_call(2, get_endpoint(0));
+  ASSERT_EQ(execute_request(2, CreateCall{later}).outcome, Outcome::ok);
+  scheduler.advance_time(3s);
+  ASSERT_TRUE(get_leg(1, live).is_detached);
+  // A revert erases the call in the same way.
+  execute_request(2, control::DeleteCall{later.id()});
+  EXPECT_TRUE(scheduler.wait_until([&] { return is_sending(1, live); }, 500ms));
+}
+
 TEST_F(FleetTest, CandidateDoesNotTakeTheEndpointOfALegThatHearsItsSbc) {
   const proto::Call previous = describe_call(1, get_endpoint(0), 2);
   ASSERT_EQ(start_call(1, previous, Signaling::ng).outcome, Outcome::ok);

@@ -40,8 +40,7 @@ bool may_use_endpoints(const rules::LegDescription& leg, const Config& config, c
 
 void set_candidates(const rules::Rule& rule, int index, dataplane::SetLeg& command) {
   const rules::Leg& leg = rule.legs[index];
-  // A request_order proves that the call which took the endpoint is the newer one.
-  if (leg.is_detached && !rule.has_request_order) command.candidates[0] = leg.remote;
+  if (leg.is_detached) command.candidates[0] = leg.remote;
   if (!leg.has_candidate) return;
   const proto::Call call = rules::parse_call(rule.call);
   const proto::Leg& candidate = call.candidate_legs(index);
@@ -85,6 +84,9 @@ std::optional<dataplane::CheckHolder> select_candidate(const dataplane::Candidat
   const rules::LegDescription& leg = call.legs[index];
   if (!may_use_endpoints(leg, config, table)) return std::nullopt;
   const std::vector<LegSlot> holders = list_displaced_legs(table, report.slot, leg, leg.remote);
+  // A request_order proves that a holder is the newer call. But the setup that took the endpoint may have been refused.
+  const bool yields = !is_swap && rule->has_request_order;
+  if (yields && !holders.empty()) return std::nullopt;
   // Legs that share an endpoint have all named it, and the call's other leg is no rival.
   if (holders.size() > 1 || (holders.size() == 1 && table.find_rule(holders[0]) == rule)) return std::nullopt;
   if (holders.size() == 1 && report.silent_holder != holders[0]) return dataplane::CheckHolder{holders[0], report};
@@ -101,7 +103,7 @@ std::optional<dataplane::CheckHolder> select_candidate(const dataplane::Candidat
   leg_state.set_is_rtcp_detached(rtcp_holder != nullptr &&
                                  (holders.empty() || rtcp_holder != table.find_rule(holders[0])));
   ClaimModes modes;
-  modes[index] = proto::CLAIM_MODE_IF_SILENT;
+  modes[index] = yields ? proto::CLAIM_MODE_YIELD : proto::CLAIM_MODE_IF_SILENT;
   if (claims.acquire_endpoints(call, rule, modes, command) || leg_state.is_detached()) return std::nullopt;
   state.put_rule(command, call);
   claim_endpoints(state, *rule);
