@@ -93,17 +93,25 @@ each takeover. That cost such a stream two packets per crash and was not needed:
 
 A run with free lists instead of jemalloc crashed in 17 of 2,000 seeds. They were not thread-safe, and a journal had meanwhile begun to load on several threads.
 
-## What still fails
+## The ten seeds of `c93df77`
 
-These are the ten seeds of `c93df77`. None lost a call.
+None lost a call.
 
 | Seeds | Symptom | State |
 |---|---|---|
 | 5375 | After a start from disk, the revert of a tentative setup attached a leg again, which sent to another call | Fixed, as is the same for a reverted update |
-| 7774, 8318, 9007 | A relay that lists no other voter repeats an epoch after its disk is erased or restored | Outside the assumptions of P5; the checker does not excuse it yet |
-| 5333, 8035, 8499 | One packet of a bridged call is sent late or twice across a takeover or switchover, so old audio or a digit follows newer audio | Open |
-| 6365, 6433 | A digit is lost just after a takeover; a switchover loses one packet | Open, not traced |
-| 9449 | An interleaved digit of a bridged call waits 10 ms when its anchor changes | Open |
+| 7774, 8318, 9007 | A relay that lists no other voter repeats an epoch after its disk is erased or restored | The checker permits it if no founder has a file that records the epoch |
+| 8035, 6365, 6433, 9449 | A digit is late, lost or behind the audio; a switchover loses one packet | [Fixed](continuing-sources.md) |
+| 5333, 8499 | A packet of a bridged call is sent late or twice after a switchover whose final report is lost | [Open](continuing-sources.md#not-fixed) |
+
+No design avoids the repeated epoch. An erased disk is identical to a new one, and a backup that is restored twice gives the same files twice. A random skip would only make the repetition rarer, and could step back.
+
+No seed found one real loss, because the tracker excused it: a founding named only the configured voters, and so ignored the journal of one that was being removed. That could be the only intact one.
+The founders now include every voter of the latest view, and `FoundingTakesTheLogOfAVoterThatIsBeingRemoved` tests it.
 
 **The plan was to adopt the journals only once 10,000 seeds pass, and that was not met.** We adopted them because the merge failed at the same rate, 4 of 4,000 seeds, with fewer kinds of faults
 and more excuses, and because it had known ways to lose acknowledged calls, which are now ordinary tests.
+
+## What still fails
+
+The two open seeds above show the one cause that is known.

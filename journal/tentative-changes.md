@@ -44,3 +44,18 @@ A setup takes one more round trip to the standbys. During a large re-pin, each c
 - **Held responses.** A new active that no engine answers used to leave ng commands unanswered, because an error seemed as wrong as a success: the command had been applied.
   A setup now stays tentative until the fence, so its refusal leaves no call. An update gets an error that leaves its outcome open.
   The trigger is the existing media outage of 1 s, not the admission timeout: that may be 0, and every takeover would then refuse requests.
+
+## What a revert forgot
+
+These were found by reading, because the simulated engines refuse nothing. Each has a test in `refusal_test.cpp`, `fleet_test.cpp` or `node_test.cpp`.
+
+| Case | Effect | Fix |
+|---|---|---|
+| Another call used and released the endpoint that the update had left | The leg sent there again | A request for that endpoint waits for the decision |
+| The same, through another group | The same | A leg that returns without its claim waits for its SBC's next packet |
+| The leg was detached or unconfirmed before the update | The revert attached and confirmed it | The undo record has a bit per leg |
+| The refused setup had revoked the claim of a call with a `request_order` | That call stayed silent | Its RTP takes the endpoint back if that is free |
+| An update was refused for capacity or overload | A delayed copy of the datagram took effect | The refusal leaves a tombstone, as that of a setup did |
+
+Making every returning leg wait for its SBC would have been one line, but silences a party that only listens. Keeping the claim until the decision was not built:
+a synchronization repeats only the claims of legs, so the new home of a moved prefix would not know it. A message that hands a revoked claim back was not built either. It would help only a leg whose SBC sends nothing.
