@@ -25,10 +25,10 @@ The seeds are those of `29b58a5`.
 | 11201 | A digit behind the audio | A canceled proposal left the flag that describes the installed digit anchor changed | The cancellation restores it |
 | 8035 | The same | A replaced active passed on the end of a digit after its successor had sent later audio | An inherited digit is dropped if its sequence number is behind |
 | 11684 | Old audio from a replaced active | The check needed an older timestamp, and the sender's clock had stopped | An equal one counts |
-| 6433 | A switchover loses a reordered packet | Both had been held for the whole wait, so the first did not wait for the second, which was next in the queue | A first wait lasts at least 1 ms |
+| 6433 | A switchover loses a reordered packet | Both had been held for the whole wait, so the first did not wait for the second, which was next in the queue | A stream's first wait lasts at least 1 ms |
 | None | A switchover cuts a digit | The successor replaced the anchor before it saw the digit | It keeps the inherited offset |
 
-The 1 ms first applied to every new gap. That also delayed the packets of a backlog, which had already waited.
+The 1 ms first applied to every new gap. That also delayed packets that had already waited behind another one.
 
 ## Not fixed
 

@@ -30,11 +30,12 @@ StreamTime PacketSequencer::get_release_time(const Arrival& arrival, std::int32_
   }
   // After an outage, waiting would only lengthen the silence.
   if (missing_count <= 0 || missing_count >= kMaxNeighborDistance) return now;
+  const bool is_first_wait = gap_.missing_count == 0 && !wait_;
   gap_ = {arrival.time, header.sequence_number, static_cast<std::uint8_t>(missing_count)};
   const StreamTime timeout =
       std::clamp<StreamTime>(due_time - arrival.time + kWaitTimeout, reorder_timeout_, kMaxReorderTimeout);
   // A packet that a successor has held for the whole timeout may have its predecessor just behind it in that queue.
-  const StreamTime end_time = std::max(arrival.time.extend_near(now) + timeout, wait_ ? now : now + 1ms);
+  const StreamTime end_time = std::max(arrival.time.extend_near(now) + timeout, is_first_wait ? now + 1ms : now);
   if (now < end_time) start_wait(header, end_time);
   return end_time;
 }
