@@ -34,10 +34,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("output_directory", type=Path, help="receives the record and the logs of all nodes")
     parser.add_argument("--calls", type=int, default=150, help="concurrent calls of the audit's client")
     parser.add_argument("--background-calls", type=int, default=argparse.SUPPRESS,
-                        help=f"calls of the lab's SBCs (default: {BACKGROUND_CALL_COUNTS}; 0 with rtpengine)")
+                        help=f"calls of the lab's SBCs (default: {BACKGROUND_CALL_COUNTS}; 0 with another engine type)")
     parser.add_argument("--network", choices=list(BACKGROUND_CALL_COUNTS), default="segment", help="the media network")
-    parser.add_argument("--engine-type", choices=["reference", "rtpengine"], default="reference",
+    parser.add_argument("--engine-type", choices=["reference", "native", "rtpengine"], default="reference",
                         help="rtpengine runs behind the agent, and needs --network xdp")
+    parser.add_argument("--groups", type=int, default=1, help="the client and the faults use only the first")
     parser.add_argument("--seed", type=int, default=1, help="of the calls and of the order and timing of incidents")
     parser.add_argument("--duration-s", type=float, default=0, help="repeat the round of incidents for this long")
     parser.add_argument("--tombstone-lifetime-s", type=int, default=Timers.tombstone_lifetime_s,
@@ -48,8 +49,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--record-only", action="store_true", help="leave the verdict to checker.py")
     arguments = parser.parse_args()
     if "background_calls" not in arguments:
-        is_rtpengine = arguments.engine_type == "rtpengine"
-        arguments.background_calls = 0 if is_rtpengine else BACKGROUND_CALL_COUNTS[arguments.network]
+        is_reference = arguments.engine_type == "reference"
+        arguments.background_calls = BACKGROUND_CALL_COUNTS[arguments.network] if is_reference else 0
     return arguments
 
 
@@ -111,7 +112,7 @@ def main() -> int:
     timers = Timers() if arguments.pauses else Timers(IDLE_TIMEOUT_S, arguments.tombstone_lifetime_s)
     lifetime_call_count = 0 if arguments.pauses else MAX_LIFETIME_CALL_COUNT
     options = ClusterOptions(arguments.background_calls, arguments.calls, lifetime_call_count, arguments.seed,
-                             arguments.network, arguments.engine_type)
+                             arguments.network, arguments.engine_type, arguments.groups)
     with (start_cluster(directory, options, timers) as cluster,
           capture_frames(cluster, directory / FRAME_FILE), closing(Recorder(directory)) as recorder):
         write_prompt(Path(cluster.read_description()["prompt_directory"]))

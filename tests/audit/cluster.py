@@ -34,6 +34,7 @@ class ClusterOptions:
     seed: int
     network: str
     engine_type: str
+    group_count: int
 
 
 @dataclass
@@ -44,7 +45,9 @@ class Cluster:
     engine_capacity: int
 
     def read_description(self) -> Any:
-        return json.loads((self.state_directory / "cluster.json").read_text())
+        """Returns cluster.json, with the relays of the first group only."""
+        description = json.loads((self.state_directory / "cluster.json").read_text())
+        return description | {"relays": [relay for relay in description["relays"] if relay["group"] == 0]}
 
     async def apply_fault(self, arguments: str) -> None:
         await run_command(POMONA_LAB, "fault", "--state-dir", self.state_directory, *arguments.split())
@@ -125,7 +128,8 @@ def start_cluster(directory: Path, options: ClusterOptions, timers: Timers) -> I
     settings = "".join(f"{key} = {value}\n" for key, value in asdict(timers).items() if value != getattr(Timers, key))
     scenario_path = directory / "scenario.toml"
     scenario_path.write_text(
-        f"seed = {options.seed}\n[cluster]\nengines = {engine_count}\nengine_capacity = {capacity}\n"
+        f"seed = {options.seed}\n[cluster]\ngroups = {options.group_count}\nengines = {engine_count}\n"
+        f"engine_capacity = {capacity * options.group_count}\n"
         f"engine_type = '{options.engine_type}'\nrelay_config = '''\n[calls]\n{settings}'''\n"
         f"[traffic]\ncalls = {background_call_count}\nsetups_per_s = {background_call_count // 60}\n"
         f"packet_rate_scale = 0.05\nfull_rate_calls = {background_call_count // 30}\n")

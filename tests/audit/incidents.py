@@ -16,7 +16,7 @@ from typing import Any
 
 import bad_input
 from calls import Client
-from cluster import Cluster
+from cluster import NODE_LIST_KEYS, Cluster
 from compound_incidents import WITNESSES, CompoundIncidentGenerator
 from incident_steps import ENGINE_TIMEOUT_S, REJOIN_TIMEOUT_S, RELAY_TIMEOUT_S, Incident, Step, make_relay_fault
 from pauses import PauseRunner
@@ -145,7 +145,8 @@ class IncidentRunner:
             time.time(), f"each epoch has one takeover: {dict(relay_counts)}", set(relay_counts.values()) == {1}))
 
     def _read_logs(self, node_type: str) -> list[str]:
-        return [path.read_text() for path in (self._cluster.state_directory / "logs").glob(f"{node_type}-*")]
+        nodes = self._cluster.read_description()[NODE_LIST_KEYS[node_type]]
+        return [(self._cluster.state_directory / "logs" / f"{node['name']}.log").read_text() for node in nodes]
 
     def _bind_arguments(self, function: Callable[[Cluster, Client, Random], Awaitable[None]]) -> Step:
         return partial(function, self._cluster, self._client, self._random)

@@ -114,10 +114,16 @@ class LegChecker:
         return (start >= fault.start_time - MAX_UNAFFECTED_GAP_S and end <= timer_start_time + fault.recovery_timeout_s
                 and self._call.may_be_affected(fault, end))
 
+    def _awaits_source(self, time: float) -> bool:
+        """After a power loss, the leg gets nothing until its own next packet."""
+        return any(fault.is_power_loss and fault.applied_time <= time
+                   and not any(fault.applied_time <= sent.time <= time for sent in self._leg.sent_rtp)
+                   for fault in self._faults)
+
     def _check_loss(self) -> None:
         received_payloads = set(map(get_rtp_payload, self._leg.received_rtp))
         for fault in self._faults:
-            if fault.max_lost_packet_count is None:
+            if fault.max_lost_packet_count is None or self._awaits_source(fault.start_time):
                 continue
             for start, end in self._call.list_audio_intervals():
                 # A request may overtake the packets that were sent just before it.

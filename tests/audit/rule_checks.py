@@ -73,7 +73,8 @@ class RuleChecker:
 
     def _apply_answered_request(self, index: int) -> None:
         exchange = self._call.exchanges[index]
-        if exchange.operation == "delete" or (exchange.outcome == "ok" and exchange.operation != "get"):
+        # A proxy sends a delete after a refused re-offer too.
+        if exchange.operation in ("delete", "reoffer") or (exchange.outcome == "ok" and exchange.operation != "get"):
             self._states = {successor for state in self._states for successor in self._list_successors(state, index)}
 
     def _check_existence(self, exchange: Exchange) -> None:
