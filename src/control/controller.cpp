@@ -14,7 +14,7 @@ using failover::SwitchoverPhase;
 
 // Of a standby while no call is on an engine.
 constexpr Duration kStandbyProbeInterval = 50ms;
-// Otherwise its interval is this many times the active's.
+// Otherwise its interval is this many times the active's, unless Assignment::verifies_media is set.
 constexpr int kStandbyProbeIntervalFactor = 2;
 // Of an active without calls. Engine timeouts count rounds, so they lengthen in proportion.
 constexpr Duration kIdleProbeInterval = 10ms;
@@ -69,6 +69,7 @@ void Controller::handle_assignment(const failover::Assignment& new_assignment, T
     election_time_ = now;
     responses_.hold_responses();
   }
+  if (assignment.verifies_media && !previous.verifies_media) next_round_time_ = now;
   replica_.handle_assignment(assignment, now);
   append_transaction(now);
   start_serving(now);
@@ -308,13 +309,14 @@ void Controller::update_dataplane_role(TimePoint now) {
 Duration Controller::get_probe_interval() const {
   const auto engine_count = std::ranges::count_if(state_.get_table().get_engines(), &rules::Engine::is_present);
   return config_.engine_health.compute_probe_interval(engine_count) *
-         (assignment_.role == Role::active ? 1 : kStandbyProbeIntervalFactor);
+         (assignment_.role == Role::active || assignment_.verifies_media ? 1 : kStandbyProbeIntervalFactor);
 }
 
 Duration Controller::get_round_interval() const {
   if (assignment_.role != Role::active) {
     const bool has_engine_calls = get_table().get_call_count() > get_table().get_direct_call_count();
-    return assignment_.role == Role::standby && has_engine_calls ? get_probe_interval() : kStandbyProbeInterval;
+    const bool probes_often = assignment_.verifies_media || (assignment_.role == Role::standby && has_engine_calls);
+    return probes_often ? get_probe_interval() : kStandbyProbeInterval;
   }
   const bool is_idle = state_.get_table().get_call_count() == 0 && waiting_requests_.empty();
   return std::max(get_probe_interval(), is_idle ? kIdleProbeInterval : Duration{});

@@ -12,6 +12,12 @@ constexpr int kFirstRoundWithAllNeighbors = 5;
 // It exceeds the usual number of engines, which may all be down.
 constexpr std::size_t kNeighborsPerRound = 64;
 
+// An active sends the peers further echo requests when it has had no round trip for this long. So neither silent
+// engines nor a few lost probes make its link look silent.
+constexpr Duration kMaxRoundTripAge = 4ms;
+// A longer silence is measured only by the regular requests.
+constexpr Duration kMaxDenseSilence = 20ms;
+
 // The gateway is asked this often, and after a miss kGatewayRetryCount times within one such interval.
 constexpr Duration kGatewayPollInterval = 200ms;
 constexpr int kGatewayRetryCount = 4;
@@ -32,6 +38,17 @@ LinkMonitor::LinkMonitor(WorkerContext& context, Transmitter& transmitter, Neigh
       transmitter_(transmitter),
       neighbors_(neighbors),
       gateway_(neighbors.acquire_next_hop(context.config.gateway.value_or(Ipv4Address{}))) {}
+
+void LinkMonitor::record_probe() {
+  awaits_reply_ = true;
+  context_.shared.media_paths.engines.record_request(context_.now, empty_queue_time_);
+}
+
+void LinkMonitor::record_round_trip() {
+  silence_ = {};
+  awaits_reply_ = false;
+  context_.shared.media_paths.link.record_reply(context_.now);
+}
 
 void LinkMonitor::record_probe_reply(NeighborIndex next_hop) {
   last_responder_ = next_hop;
@@ -79,6 +96,7 @@ void LinkMonitor::check_link() {
   check_transmit_queue();
   if (!context_.is_first_worker()) return;
   check_gateway();
+  measure_silence();
   const Duration timeout = context_.config.media_link_timeout;
   const Duration request_interval = timeout / kRequestRoundsPerTimeout;
   const bool is_up = silence_ < timeout;
@@ -92,6 +110,20 @@ void LinkMonitor::check_link() {
   if (silence_ < kFirstRoundWithGateway * request_interval || context_.now < next_request_time_) return;
   next_request_time_ = context_.now + (is_up ? request_interval : timeout / 2);
   send_arp_requests(silence_ >= kFirstRoundWithAllNeighbors * request_interval);
+}
+
+void LinkMonitor::measure_silence() {
+  if (!context_.role.is_active) return;
+  PathMonitor& link = context_.shared.media_paths.link;
+  if (link.get_reply_time() <= context_.now - kMaxRoundTripAge && link.get_unanswered_duration() < kMaxDenseSilence) {
+    send_echo_requests(context_.mac);
+  }
+  if (awaits_reply_) link.record_request(context_.now, empty_queue_time_);
+}
+
+bool LinkMonitor::is_measuring_silence() const {
+  const Duration silence = context_.shared.media_paths.link.get_unanswered_duration();
+  return context_.is_first_worker() && silence > Duration::zero() && silence < kMaxDenseSilence;
 }
 
 void LinkMonitor::check_gateway() {
@@ -174,6 +206,7 @@ void LinkMonitor::send_echo_requests(const MacAddress& source_mac) {
   for (const Peer& peer : peers_) {
     const Neighbor& next_hop = neighbors_.get_neighbor(peer.next_hop);
     if (!next_hop.is_resolved) continue;
+    awaits_reply_ = true;
     send_echo({next_hop.mac, source_mac, context_.config.vlan_id}, peer.address,
               Echo{kEchoRequest, static_cast<std::uint8_t>(context_.worker_index)});
   }
@@ -202,7 +235,7 @@ void LinkMonitor::send_arp_requests(bool includes_all_neighbors) {
     neighbors_.visit_neighbors(neighbor_cursor_, kNeighborsPerRound, send_request);
   }
   // With no host to ask, there is no evidence of a failure.
-  if (!has_target) record_round_trip();
+  if (!has_target) silence_ = {};
 }
 
 }  // namespace pomona::dataplane

@@ -20,7 +20,7 @@ class LinkMonitor {
   // Keeps the peer relays and the gateway resolved.
   LinkMonitor(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors);
 
-  void record_probe() { context_.shared.media_paths.engines.record_request(context_.now, empty_queue_time_); }
+  void record_probe();
   void record_probe_reply(NeighborIndex next_hop);
   void record_arp_reply(Ipv4Address sender);
   void record_empty_queue() { empty_queue_time_ = context_.now; }
@@ -36,6 +36,8 @@ class LinkMonitor {
   void handle_echo(const packet::EthernetHeader& ethernet, const packet::UdpDatagram& datagram);
   // Sends the requests that are due, and publishes the link's state.
   void check_link();
+  // Returns whether a silence has just begun, which check_link must then measure every millisecond.
+  bool is_measuring_silence() const;
 
   // Returns zeros unless the peer exists and is resolved.
   MacAddress get_peer_mac(std::size_t index) const { return neighbors_.get_neighbor(peers_[index].next_hop).mac; }
@@ -47,7 +49,8 @@ class LinkMonitor {
     NeighborIndex next_hop = NeighborIndex::none;
   };
 
-  void record_round_trip() { silence_ = {}; }
+  void record_round_trip();
+  void measure_silence();
   void update_peers();
   void check_gateway();
   void check_transmit_queue();
@@ -70,6 +73,8 @@ class LinkMonitor {
   TimePoint check_time_ = context_.now;
   TimePoint next_request_time_ = TimePoint::min();
   Duration silence_{};
+  // A probe or an echo request has been sent since the last round trip.
+  bool awaits_reply_ = false;
   ReplyTimes reply_times_;
   TimePoint empty_queue_time_ = TimePoint::min();
   TimePoint gateway_request_time_ = TimePoint::min();

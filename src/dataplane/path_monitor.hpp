@@ -12,11 +12,15 @@ namespace pomona::dataplane {
 // Measures for how long a destination has ignored worker 0's requests. Any thread may call the get_ methods.
 class PathMonitor {
  public:
+  // One request counts for `max_interval` at most, so neither a stall of this relay nor one lost request adds much.
+  explicit PathMonitor(Duration max_interval) : max_interval_(max_interval) {}
+  PathMonitor() = default;
+
   // `empty_queue_time` is when the worker last found no received frame. After that, a reply may be waiting behind
   // others.
   void record_request(TimePoint now, TimePoint empty_queue_time) {
     if (request_time_ && empty_queue_time >= *request_time_) {
-      unanswered_duration_ = get_unanswered_duration() + std::min(now - *request_time_, kMaxInterval);
+      unanswered_duration_ = get_unanswered_duration() + std::min(now - *request_time_, max_interval_);
     }
     request_time_ = now;
   }
@@ -31,9 +35,7 @@ class PathMonitor {
   TimePoint get_reply_time() const { return reply_time_; }
 
  private:
-  // One request counts for this long at most, so neither a stall of this relay nor one lost request adds much.
-  static constexpr Duration kMaxInterval = 12ms;
-
+  Duration max_interval_ = 12ms;
   // Of the latest request, while it is unanswered.
   std::optional<TimePoint> request_time_;
   std::atomic<Duration> unanswered_duration_{};
@@ -47,6 +49,8 @@ struct MediaPaths {
 
   PathMonitor engines;
   PathMonitor gateway;
+  // Any round trip on the media link is a reply. Only an active records requests.
+  PathMonitor link{3ms};
   // The paths to most of the engines that answer are lossy.
   std::atomic<bool> is_lossy = false;
   // The median over those engines. The active leaves out losses that have ended.

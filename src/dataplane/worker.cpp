@@ -70,6 +70,7 @@ Duration Worker::poll_queues() {
   const bool is_waiting =
       is_forwarding ? legs_.has_queued_proposals() || transmitter_.has_held_frames() : context_.role.is_active;
   if (is_waiting || channel.commands.read_available() > 0) return kRetryInterval;
+  if (is_forwarding && link_monitor_.is_measuring_silence()) return std::min(legs_.get_release_delay(), kTimerInterval);
   return is_forwarding ? std::min(legs_.get_release_delay(), kMaxWorkerSleep) : kMaxWorkerSleep;
 }
 

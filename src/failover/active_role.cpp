@@ -146,6 +146,12 @@ void ActiveRole::consider_handover() {
     state_.proposal->remove_journals(std::bind_front(std::equal_to(), state_.get_own_id()));
     return;
   }
+  if (const VoterLink* standby = check_media_link()) {
+    state_.add_notice(Notice::Severity::warning, "event=handover cause=link_silent silence_ms={:.1f}",
+                      to_milliseconds(state_.media_paths[kLinkPathIndex].unanswered_duration));
+    state_.proposal = state_.make_successor_view(view, standby->get_member(), EpochCause::active_unhealthy);
+    return;
+  }
   const VoterLink* successor = find_successor(std::nullopt);
   const bool has_silent_path = state_.health == Health::partial_media;
   // An active with a lossy link still forwards, so it can wait longer, and then hand over without further loss.
@@ -174,6 +180,21 @@ void ActiveRole::consider_handover() {
     return;
   }
   state_.add_notice(Notice::Severity::warning, "event=handover cause={}", to_string(state_.health));
+}
+
+const VoterLink* ActiveRole::check_media_link() {
+  LinkFailureDetector& detector = state_.link_detector;
+  if (!detector.is_suspect()) return nullptr;
+  state_.check_deadline(state_.now + 1ms);
+  const VoterLink* successor = find_successor(std::nullopt);
+  if (successor == nullptr || successor->get_relay_state().health < Health::lossy_control) return nullptr;
+  detector.record_standby_reply(successor->get_request_time() -
+                                successor->get_relay_state().media_reply_ages[kLinkPathIndex]);
+  const bool may_repeat = state_.view->cause == EpochCause::active_unhealthy;
+  return detector.has_failed(state_.lease_duration, state_.get_running_time()) &&
+                 (!may_repeat || state_.check_timeout(start_time_, kGroupFaultDelay))
+             ? successor
+             : nullptr;
 }
 
 // Engines that only the active cannot reach cost no health, but their calls may not fit on the others. Nor do all
@@ -216,7 +237,7 @@ bool ActiveRole::has_lower_loss(const VoterLink& standby) const {
 }
 
 bool ActiveRole::reaches_silent_path(const VoterLink& standby) const {
-  for (std::size_t index = 0; index < kMediaPathCount; ++index) {
+  for (std::size_t index = 0; index < kLinkPathIndex; ++index) {
     const TimePoint reply_time = standby.get_request_time() - standby.get_relay_state().media_reply_ages.at(index);
     if (reply_time > state_.media_silence_times.at(index).value_or(TimePoint::max())) return true;
   }

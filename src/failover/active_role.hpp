@@ -45,6 +45,8 @@ class ActiveRole {
   void propose_voters();
   void advance_switchover(bool has_lease);
   void consider_handover();
+  // Returns the standby that should take over from a failed media link, or null.
+  const VoterLink* check_media_link();
   void consider_engine_switchover();
   // For a fault of the media network since `fault_time`, during which this relay still forwards.
   bool is_media_switchover_due(RunningTime fault_time) const;

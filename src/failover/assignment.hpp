@@ -76,6 +76,8 @@ struct Assignment {
   std::vector<VoterId> voters;
   // Set while this relay has won the epoch, and fetches the log before it becomes active.
   std::optional<LogSource> log_source;
+  // On a standby: the active suspects a fault of its media paths, so probe the engines as often as an active does.
+  bool verifies_media = false;
 
   // The rest applies only in the active role.
   // The own journal that is known to be complete. If it turns out to be lost, the relay does not serve.

@@ -8,6 +8,8 @@ namespace {
 
 // Of requests or their replies, on the control network.
 constexpr double kMaxHealthyLoss = 0.25;
+// A suspicion lasts at least this long, so that the standbys' assignments change rarely.
+constexpr Duration kMediaSuspicionDuration = 1s;
 
 }  // namespace
 
@@ -160,7 +162,9 @@ void Coordinator::update_measurements() {
   state_.health = std::min(reported_health_, control_health);
   const bool has_media_loss_ended = reported_health_ == Health::lossy_media && !state_.has_recent_media_loss;
   state_.recent_health = has_media_loss_ended ? control_health : state_.health;
-  for (std::size_t index = 0; index < kMediaPathCount; ++index) {
+  state_.link_detector.record_link(state_.media_paths[kLinkPathIndex], state_.now, state_.get_running_time());
+  if (state_.link_detector.is_suspect()) state_.media_suspicion_deadline = state_.now + kMediaSuspicionDuration;
+  for (std::size_t index = 0; index < kLinkPathIndex; ++index) {
     const Duration silence = state_.media_paths.at(index).unanswered_duration;
     std::optional<TimePoint>& start_time = state_.media_silence_times.at(index);
     start_time = silence >= kNoiseLimit / 5 ? std::optional(start_time.value_or(state_.now)) : std::nullopt;
@@ -228,6 +232,9 @@ Assignment Coordinator::make_assignment() const {
     if (active_role_ || view->active != state_.config.self) assignment.active = view->active;
     if (view->has_standby(state_.config.self)) {
       assignment.role = Role::standby;
+      const VoterLink* active = state_.find_link(view->active);
+      assignment.verifies_media = active != nullptr && active->get_relay_state().suspects_media_fault &&
+                                  active->get_silence(state_.get_running_time()) < kAbsenceTimeout;
       if (get_offered_switchover_id() != 0) assignment.switchover_phase = SwitchoverPhase::receiving;
     }
   }

@@ -123,6 +123,7 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
   }
   if (active_role_) {
     relay.switchover_id = active_role_->get_switchover_id(destination.get_member());
+    relay.suspects_media_fault = state_.now < state_.media_suspicion_deadline;
   } else if (assignment_.switchover_phase == SwitchoverPhase::receiving && state_.progress.is_switchover_ready) {
     relay.switchover_id = get_offered_switchover_id();
   }

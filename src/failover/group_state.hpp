@@ -5,17 +5,11 @@
 
 #include "common/clock_tracker.hpp"
 #include "failover/lease_estimator.hpp"
+#include "failover/link_failure_detector.hpp"
 #include "failover/voter.hpp"
 #include "failover/voter_link.hpp"
 
 namespace pomona::failover {
-
-// This relay's exchanges with the engines, or with the gateway.
-struct MediaPath {
-  // Without the relay's own stalls.
-  Duration unanswered_duration{};
-  TimePoint reply_time = TimePoint::min();
-};
 
 // When a relay that is leaving its group may exit.
 enum class ExitCondition : std::uint8_t {
@@ -97,6 +91,9 @@ struct GroupState {
   Epoch last_active_epoch{};
   Health health = Health::healthy;
   std::array<MediaPath, kMediaPathCount> media_paths;
+  LinkFailureDetector link_detector;
+  // Until then, this relay as the active sets RelayState::suspects_media_fault.
+  TimePoint media_suspicion_deadline = TimePoint::min();
   // Of the media interface. Its loss is no noise, and the switch floods every call until the virtual MAC moves.
   bool has_carrier = true;
   std::uint32_t media_loss_permille = 0;

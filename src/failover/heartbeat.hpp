@@ -45,8 +45,9 @@ struct VoteReply {
   JournalReport journal;
 };
 
-// The engines and the gateway.
-inline constexpr std::size_t kMediaPathCount = 2;
+// The engines, the gateway, and any host on the media link. Release 0.2.0 has only the first two.
+inline constexpr std::size_t kMediaPathCount = 3;
+inline constexpr std::size_t kLinkPathIndex = 2;
 
 // Enough of an incarnation to tell two witnesses apart.
 constexpr std::uint32_t get_fingerprint(Incarnation incarnation) { return to_underlying(incarnation) >> 32; }
@@ -73,6 +74,8 @@ struct RelayState {
   std::array<Duration, kMediaPathCount> media_reply_ages{};
   // Of the witnesses that answer this relay.
   std::map<VoterId, std::uint32_t> witness_fingerprints;
+  // From the active. See Assignment::verifies_media.
+  bool suspects_media_fault = false;
 };
 
 struct Heartbeat {

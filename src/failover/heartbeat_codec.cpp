@@ -25,6 +25,7 @@ void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& me
   message.set_lease_duration_ns(state.lease_duration.count());
   message.set_group_time_us(state.group_time.count());
   message.set_switchover_id(state.switchover_id);
+  message.set_suspects_media_fault(state.suspects_media_fault);
   for (const VoterId voter : state.configured_voters) message.add_configured_voters(to_underlying(voter));
   for (const Duration age : state.media_reply_ages) message.add_media_reply_ages_ns(age.count());
   for (const auto& [id, fingerprint] : state.witness_fingerprints) {
@@ -108,7 +109,8 @@ class HeartbeatReader : public ProtoReader {
         .reachable_engine_count = message.reachable_engine_count(),
         .lease_duration = read_duration("lease_duration_ns", message.lease_duration_ns()),
         .group_time = GroupTime(read_integer("group_time_us", message.group_time_us(), 0, kMaxTime / 1us)),
-        .switchover_id = message.switchover_id()};
+        .switchover_id = message.switchover_id(),
+        .suspects_media_fault = message.suspects_media_fault()};
     if (message.has_view()) state.view = read_view(message.view());
     read_integer("media_mac size", std::ssize(message.media_mac()), sizeof(MacAddress), sizeof(MacAddress));
     message.media_mac().copy(reinterpret_cast<char*>(state.media_mac.data()), state.media_mac.size());

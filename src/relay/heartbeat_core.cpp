@@ -46,13 +46,14 @@ TimePoint HeartbeatCore::run_iteration() {
 }
 
 void HeartbeatCore::update_health(TimePoint now) {
-  const auto& [engines, gateway, is_lossy, loss_fraction, has_recent_loss, reachable_engine_count] =
+  const auto& [engines, gateway, link, is_lossy, loss_fraction, has_recent_loss, reachable_engine_count] =
       dataplane_.get_media_paths();
   coordinator_.set_media_loss(loss_fraction, has_recent_loss);
   coordinator_.set_carrier(dataplane_.has_carrier());
   coordinator_.set_reachable_engine_count(reachable_engine_count);
   coordinator_.set_media_paths({{{engines.get_unanswered_duration(), engines.get_reply_time()},
-                                 {gateway.get_unanswered_duration(), gateway.get_reply_time()}}});
+                                 {gateway.get_unanswered_duration(), gateway.get_reply_time()},
+                                 {link.get_unanswered_duration(), link.get_reply_time()}}});
   const auto [health, is_control_stalled, is_worker_stalled] =
       health_monitor_.check_health(host_.get_control_progress_time(), dataplane_, now);
   if (std::exchange(health_, health) == health) return;

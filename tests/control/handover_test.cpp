@@ -17,6 +17,11 @@ class HandoverTest : public ClusterTest {
     active = cluster.get_active_host();
   }
 
+  bool is_other_relay_serving() {
+    const HostIndex host = cluster.get_active_host();
+    return host != active && cluster.get_relay(host).get_status().is_serving;
+  }
+
   HostIndex active = 0;
 };
 
@@ -30,6 +35,34 @@ TEST_F(HandoverTest, ActiveThatAloneCannotReachTheEnginesHandsOver) {
   scheduler.advance_time(1s);
   EXPECT_EQ(cluster.get_active_host(), successor);
   EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
+}
+
+TEST_F(HandoverTest, ActiveWithACutMediaLinkIsReplacedWithinOnePtime) {
+  // Each cut has another phase relative to the probes and heartbeats.
+  for (int count = 0; count < 6; ++count) {
+    active = cluster.get_active_host();
+    faults.isolate_host(active, Plane::media, 300ms);
+    EXPECT_TRUE(scheduler.wait_until([&] { return is_other_relay_serving(); }, kPtime)) << count;
+    scheduler.advance_time(2s + 700us);
+  }
+}
+
+TEST_F(HandoverTest, ActiveStaysThroughOutagesOfTheWholeMediaNetwork) {
+  for (const Duration duration : {400ms, 130ms, 70ms, 12ms, 20ms, 40ms}) {
+    // The active's link is the last to return.
+    faults.cut_network(Plane::media, duration);
+    faults.isolate_host(active, Plane::media, duration + 1ms);
+    scheduler.advance_time(2s);
+    ASSERT_EQ(cluster.get_active_host(), active) << to_milliseconds(duration);
+  }
+}
+
+TEST_F(HandoverTest, TimeoutOfTheMediaLinkFollowsItsRecentSilences) {
+  for (const Duration duration : {8ms, 10ms, 12ms, 14ms, 17ms}) {
+    faults.isolate_host(active, Plane::media, duration);
+    scheduler.advance_time(2s);
+    ASSERT_EQ(cluster.get_active_host(), active) << to_milliseconds(duration);
+  }
 }
 
 TEST_F(HandoverTest, ActiveStaysWhileNoRelayReachesTheEngines) {

@@ -142,7 +142,7 @@ TEST_F(DetectorTest, StandbyThatKeepsStallingBrieflyIsEvictedOnlyOnce) {
 }
 
 TEST_F(DetectorTest, ActiveHandsOverOnlyOnceAStandbyReachesWhatItCannot) {
-  for (std::size_t path = 0; path < kMediaPathCount; ++path) {
+  for (std::size_t path = 0; path < kLinkPathIndex; ++path) {
     const View view = chosen_view;
     const auto set_path = [&](Member member, Duration unanswered_duration) {
       const int index = to_underlying(member.relay);
