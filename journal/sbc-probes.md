@@ -30,4 +30,4 @@ These were decided by argument. [docs/media.md](../docs/media.md#sbc-probes) has
 - The calls of a crashed SBC hold their capacity until it has answered again for an idle timeout, or for the hold timeout.
 - An address on the link counts as having answered only from the first ARP packet after its first leg. If it was already resolved, that can take 10 s.
 - An outage is noticed after 13 s, so a shorter idle timeout does not wait for it.
-- The probes are too slow to decide a handover: `ActiveThatAloneCannotReachTheSbcsStays` is open.
+- These probes were too slow to decide a handover. The [delivery score](delivery-score.md) added faster ones.

@@ -2,6 +2,7 @@
 
 #include "lab/border/endpoint_pool.hpp"
 #include "lab/node/lab_clock.hpp"
+#include "packet/icmp.hpp"
 
 namespace pomona::lab {
 namespace {
@@ -69,7 +70,7 @@ bool MediaWorker::receive_frames() {
   if (frames.empty()) traffic_.mark_queue_empty();
   // A leg is prepared before its setup is sent, so reading the commands after the frames finds every leg they need.
   apply_commands(now);
-  traffic_.receive_frames(frames, now, [this](Bytes payload) { handle_arp(payload); });
+  traffic_.receive_frames(frames, now, [this](Bytes frame) { handle_request(frame); });
   received_frame_count_ += frames.size();
   return !frames.empty();
 }
@@ -97,6 +98,14 @@ void MediaWorker::apply_commands(TimePoint now) {
         break;
     }
   }
+}
+
+void MediaWorker::handle_request(Bytes frame) {
+  const packet::EthernetFrame ethernet = packet::parse_ethernet(frame).value();
+  if (ethernet.ether_type == packet::EtherType::arp) return handle_arp(ethernet.payload);
+  const auto reply =
+      packet::build_echo_reply(ethernet.header, packet::parse_ipv4(ethernet.payload).value(), mac_address_);
+  if (!reply.empty()) std::ranges::copy(reply, allocate_frame(reply.size()));
 }
 
 void MediaWorker::handle_arp(Bytes payload) {

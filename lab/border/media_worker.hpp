@@ -25,6 +25,7 @@ class MediaWorker {
   // Returns false if the queue was empty.
   bool receive_frames();
   void apply_commands(TimePoint now);
+  void handle_request(Bytes frame);
   void handle_arp(Bytes payload);
   void send_arp(const packet::ArpMessage& message);
   std::uint8_t* allocate_packet(const LegRoute& route, bool is_rtcp, std::size_t size);

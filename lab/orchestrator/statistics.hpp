@@ -29,8 +29,8 @@ struct ClusterStatistics {
   double engine_cpu_cores = 0;
 };
 
-// Counts the `failovers` that no fault explains. An impairment or an outage of the control network explains none,
-// because every node is still healthy.
+// Counts the `failovers` that no fault explains. An outage of the control network explains none, because every node is
+// still healthy. Nor does an impairment, unless it has a max_evacuation_ms.
 std::uint64_t count_unplanned(const std::vector<ObservedFailover>& failovers, const std::vector<AppliedFault>& faults);
 
 }  // namespace pomona::lab

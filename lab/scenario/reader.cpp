@@ -172,6 +172,7 @@ Fault read_fault(const Table& table, const Scenario& scenario) {
   read_key(table, "delay_ms", fault.impairment.delay_ms, kMillisecondsRange);
   fault.max_recovery_ms =
       table.get_float("max_recovery_ms", get_default_max_recovery_ms(fault.target), {0, 1000 * kSecondsRange.maximum});
+  read_key(table, "max_evacuation_ms", fault.max_evacuation_ms, {0, 1000 * kSecondsRange.maximum});
   fault.reboot = table.get_boolean("reboot", fault.reboot);
   fault.replace_disk = table.get_boolean("replace_disk", fault.replace_disk);
   fault.external = table.get_boolean("external", fault.external);
@@ -302,6 +303,8 @@ std::optional<FaultError> find_fault_error(const Fault& fault, const Scenario& s
   if ((fault.reboot || fault.replace_disk) && fault.action != FaultAction::restart)
     return FaultError{fault.reboot ? "reboot" : "replace_disk",
                       fmt::format("applies to restart, not to {}", to_string(fault.action))};
+  if (fault.max_evacuation_ms > 0 && fault.action != FaultAction::impair)
+    return FaultError{"max_evacuation_ms", fmt::format("applies to impair, not to {}", to_string(fault.action))};
   if (const Result<> result = check_network(fault); !result) return FaultError{"network", result.error()};
   if (fault.action != FaultAction::cut_link) return std::nullopt;
   if (fault.peer.type == TargetType::control_network)

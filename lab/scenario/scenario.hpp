@@ -179,6 +179,8 @@ struct Fault {
   Impairment impairment;
   // The reader fills in the default for the target.
   double max_recovery_ms = 500;
+  // For impair: it may drop audio only for this long. 0: for the whole fault.
+  double max_evacuation_ms = 0;
   // Something outside the lab applies the fault; the lab only resolves its target and judges its effect.
   bool external = false;
   // A restart also empties the runtime directory of a relay or witness.

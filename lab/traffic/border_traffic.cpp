@@ -1,5 +1,6 @@
 #include "lab/traffic/border_traffic.hpp"
 
+#include "packet/icmp.hpp"
 namespace pomona::lab {
 namespace {
 
@@ -56,10 +57,10 @@ void BorderTraffic::end_leg(LegSlot slot, TimePoint now) {
   LegTable::end_leg(*endpoints_[to_underlying(slot)].owner, now);
 }
 
-inline void BorderTraffic::parse_frame(Bytes frame, TimePoint now, const std::function<void(Bytes)>& handle_arp) {
+inline void BorderTraffic::parse_frame(Bytes frame, TimePoint now, const std::function<void(Bytes)>& handle_request) {
   const auto ethernet = packet::parse_ethernet(frame);
   if (!ethernet) return;
-  if (ethernet->ether_type == packet::EtherType::arp) return handle_arp(ethernet->payload);
+  if (ethernet->ether_type == packet::EtherType::arp) return handle_request(frame);
   if (ethernet->ether_type != packet::EtherType::ipv4) return;
   const auto ipv4 = packet::parse_ipv4(ethernet->payload);
   if (!ipv4) return legs_.get_recorder().record_anomaly({Anomaly::corrupted_packet, kNoStream, now});
@@ -68,6 +69,7 @@ inline void BorderTraffic::parse_frame(Bytes frame, TimePoint now, const std::fu
   const auto udp = packet::parse_udp(*ipv4);
   const auto slot = udp ? local_endpoints_.find_slot(udp->destination) : std::nullopt;
   if (!slot) [[unlikely]] {
+    if (packet::parse_echo(*ipv4)) return handle_request(frame);
     const bool is_corrupted = !udp && ipv4->header.protocol == packet::IpProtocol::udp;
     return legs_.get_recorder().record_anomaly(
         {is_corrupted ? Anomaly::corrupted_packet : Anomaly::signaling_message, kNoStream, now});
@@ -109,9 +111,9 @@ inline void BorderTraffic::check_datagram(const Datagram& datagram) {
 }
 
 void BorderTraffic::receive_frames(std::span<const MutableBytes> frames, TimePoint now,
-                                   const std::function<void(Bytes)>& handle_arp) {
+                                   const std::function<void(Bytes)>& handle_request) {
   datagrams_.clear();
-  for (const Bytes frame : frames) parse_frame(frame, now, handle_arp);
+  for (const Bytes frame : frames) parse_frame(frame, now, handle_request);
   for (const Datagram& datagram : datagrams_) prefetch_line(datagram.endpoint);
   const auto prefetch_leg = [](const Datagram& datagram) {
     if (const LegRecord* leg = datagram.endpoint->owner) {

@@ -21,9 +21,10 @@ class BorderTraffic {
   void start_leg(LegSlot slot, Endpoint virtual_endpoint, Ssrc ssrc, TimePoint now);
   void end_leg(LegSlot slot, TimePoint now);
 
-  // Checks the Ethernet `frames` that are addressed to the border. Calls `handle_arp` with each ARP payload.
+  // Checks the Ethernet `frames` that are addressed to the border. Calls `handle_request` with each that is ARP or an
+  // ICMP echo.
   void receive_frames(std::span<const MutableBytes> frames, TimePoint now,
-                      const std::function<void(Bytes)>& handle_arp);
+                      const std::function<void(Bytes)>& handle_request);
 
   // Call it whenever the receive queue is empty. A frame may have arrived at any time since the last call, so also
   // before an acknowledgment that replaced its leg.
@@ -44,7 +45,7 @@ class BorderTraffic {
     ReceivedPacket packet;
   };
 
-  void parse_frame(Bytes frame, TimePoint now, const std::function<void(Bytes)>& handle_arp);
+  void parse_frame(Bytes frame, TimePoint now, const std::function<void(Bytes)>& handle_request);
   LegRecord* find_leg(const Datagram& datagram) const;
   void check_datagram(const Datagram& datagram);
 

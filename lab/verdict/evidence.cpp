@@ -143,6 +143,7 @@ void Evidence::load_process(const RunLog& log, const NodeRecords& records, Proce
   });
   visit_records<ImpairmentRecord>(records.records, [&](const ImpairmentRecord& record) {
     ++impaired_packet_counts.at(to_underlying(record.effect));
+    if (record.is_audio && record.effect == ImpairmentEffect::dropped) audio_drop_times.push_back(record.time);
     const PayloadTag& tag = record.tag;
     const bool is_overtaken = record.effect == ImpairmentEffect::overtaken;
     if (record.is_audio && record.effect != ImpairmentEffect::duplicated && !is_overtaken) {

@@ -96,6 +96,8 @@ class Evidence {
   std::vector<DigitRecord> digits;
   // By group index and epoch: the earliest send time of a packet that followed one of another epoch.
   std::map<std::pair<std::uint32_t, std::uint16_t>, TimePoint> takeover_times;
+  // When `impair` dropped an audio packet, in no order.
+  std::vector<TimePoint> audio_drop_times;
   // Indexed by ImpairmentEffect.
   std::array<std::uint64_t, 4> impaired_packet_counts{};
 

@@ -30,6 +30,7 @@ Report judge_run(const ClusterPlan& plan, const RunLog& log) {
   judge_capacity(judgment);
   judge_standbys(judgment);
   const std::uint64_t lost_packet_count = judge_streams(judgment);
+  judge_evacuations(judgment);
   judge_digits(judgment);
   judge_recordings(judgment);
   measure_load(judgment, lost_packet_count + judge_unrecorded_gaps(judgment));

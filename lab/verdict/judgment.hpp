@@ -54,6 +54,8 @@ void judge_capacity(Judgment& judgment);
 void judge_standbys(Judgment& judgment);
 // Gaps and deadlines. Returns the number of packets lost outside the recovery windows.
 std::uint64_t judge_streams(Judgment& judgment);
+// The time until the calls have left an impaired node. Call it after judge_streams.
+void judge_evacuations(Judgment& judgment);
 // Digits that were shortened or lost. Call it after judge_streams.
 void judge_digits(Judgment& judgment);
 // What the engines recorded.

@@ -7,7 +7,8 @@ namespace pomona::lab {
 BOOST_DESCRIBE_STRUCT(ViolationExample, (), (counter, at_s, description))
 BOOST_DESCRIBE_STRUCT(FaultReport, (),
                       (at_s, action, target, nodes, max_recovery_ms, affected_streams, worst_gap_ms, lost_packets,
-                       shared_streams, largest_sequence_step, largest_timestamp_lead_ms, incomplete_digits))
+                       shared_streams, largest_sequence_step, largest_timestamp_lead_ms, incomplete_digits,
+                       evacuation_ms))
 BOOST_DESCRIBE_STRUCT(LatencyReport, (), (p50, p99, p999, max))
 BOOST_DESCRIBE_STRUCT(ImpairmentReport, (), (dropped, reordered, duplicated))
 BOOST_DESCRIBE_STRUCT(MediaReport, (),

@@ -60,6 +60,8 @@ struct FaultReport {
   double largest_timestamp_lead_ms = 0;
   // The digits that overlapped the outage, and were shortened or lost.
   std::uint64_t incomplete_digits = 0;
+  // With a max_evacuation_ms: from the start of the fault to the last audio packet that it dropped.
+  double evacuation_ms = 0;
 };
 
 struct LatencyReport {

@@ -80,6 +80,17 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "Relay {{ $labels.instance }} reports {{ $labels.health }}"}
+      - alert: PomonaDeliveryDegraded
+        expr: >-
+          (pomona_delivery_score < 0.98 or pomona_reachable_engines < on (group) group_left max by (group) (pomona_reachable_engines))
+          and on (group, instance) pomona_health{health="healthy"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Relay {{ $labels.instance }} has a reduced delivery score or engine count: {{ $value }}"}
+      - alert: PomonaHandover
+        expr: increase(pomona_handovers_total[15m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Relay {{ $labels.instance }} gave up the active role; its handover log line says why"}
       - alert: PomonaDiskFailed
         expr: pomona_disk_failed == 1
         for: 30s
@@ -95,6 +106,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} waits for another group"}
+      - alert: PomonaEngineLossy
+        expr: pomona_engine_probe_loss_ratio and pomona_engine_lossy == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "Engine {{ $labels.engine }} loses {{ $value | humanizePercentage }} of the probes"}
       - alert: PomonaEngineDown
         expr: pomona_engine_up + pomona_engine_draining == 0 and on (group, instance) pomona_serving == 1
         for: 30s

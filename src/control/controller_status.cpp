@@ -39,6 +39,10 @@ Status Controller::get_status() const {
                               .quota = engine.record.quota(),
                               .load = static_cast<std::uint32_t>(engine.calls.load),
                               .call_count = static_cast<std::uint32_t>(call_count)});
+    if (!executor_) continue;
+    const EngineLosses& losses = executor_->engines.get_losses();
+    status.engines.back().is_lossy = losses.is_lossy(engine, poll_time_);
+    status.engines.back().probe_loss = losses.get_loss(engine).average;
   }
   return status;
 }
@@ -84,13 +88,21 @@ replication::Message::EngineCoverage Controller::get_engine_coverage() const {
 }
 
 bool Controller::has_engine_shortage(TimePoint now) const {
-  // Exceeds the time for which a standby must reach more engines before a switchover.
+  // Exceeds the time that the delivery score needs for a handover.
   constexpr Duration kRefusalRetention = 1s;
   const auto has_silent_calls = [](const rules::Engine& engine) {
     return !engine.record.is_up() && !engine.calls.rules.empty();
   };
+  const auto has_calls_to_move = [](const rules::Engine& engine) {
+    return engine.is_emptying() && !engine.calls.rules.empty();
+  };
+  const auto has_room = [](const rules::Engine& engine) {
+    return engine.accepts_calls() && engine.calls.load < engine.record.quota();
+  };
+  const auto engines = state_.get_table().get_engines();
   return executor_ &&
-         (std::ranges::any_of(state_.get_table().get_engines(), has_silent_calls) ||
+         (std::ranges::any_of(engines, has_silent_calls) ||
+          (std::ranges::any_of(engines, has_calls_to_move) && std::ranges::none_of(engines, has_room)) ||
           !state_.get_table().get_unpinned_calls().rules.empty() || executor_->engines.has_refused_calls() ||
           now < executor_->capacity_refusal_time + kRefusalRetention);
 }

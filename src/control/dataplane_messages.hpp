@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/address.hpp"
+#include "common/delivery_score.hpp"
 #include "common/encoded_mapping.hpp"
 #include "common/leg_quality.hpp"
 #include "common/payload_type_map.hpp"
@@ -209,12 +210,7 @@ struct ProbeReply {
   std::uint64_t consumed_packet_count = 0;
   // The probe came from a virtual IP, which a guard passes only under the epoch that it knows.
   bool has_crossed_guard = false;
-  // Of recent probes, as LossEstimator judges it.
-  struct Loss {
-    double fraction = 0;
-    bool is_lossy = false;
-    bool is_ongoing = false;
-  } loss;
+  ProbeLoss loss;
 };
 
 // Reported by the active at least once per kIdleReportInterval for each leg whose SBC side has sent nothing for

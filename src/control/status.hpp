@@ -21,6 +21,9 @@ struct EngineStatus {
   std::uint32_t quota = 0;
   std::uint32_t load = 0;
   std::uint32_t call_count = 0;
+  // Only the active measures these.
+  bool is_lossy = false;
+  double probe_loss = 0;
 };
 
 // Another group of the fleet, as the active sees it.

@@ -12,6 +12,15 @@ namespace {
 // Steers replies to worker 0.
 constexpr std::uint16_t kProbePort = get_tunnel_port(LegSlot{0});
 
+// An engine is silent after this long without a reply, if kMinSilentProbeCount probes are unanswered.
+constexpr Duration kSilenceTimeout = 30ms;
+constexpr std::uint64_t kMinSilentProbeCount = 4;
+// Only a relay that probes as often as an active can confirm an engine.
+constexpr Duration kMaxConfirmationAge = 20ms;
+// Three and ten probes of an idle standby.
+constexpr Duration kMinOutageDuration = 150ms;
+constexpr Duration kReachabilityTimeout = 500ms;
+
 // A probe to a candidate MAC carries this instead of the incarnation, so that its reply shows where it was sent.
 Incarnation bind_to_mac(Incarnation incarnation, const MacAddress& mac) {
   return Incarnation{to_underlying(incarnation) ^ boost::endian::load_big_u48(mac.data())};
@@ -28,7 +37,7 @@ void EngineTable::set_engine(const SetEngine& command) {
   index_limit_ = std::max(index_limit_, index + 1);
   histories_.resize(index_limit_);
   // A new engine must not seem better than the others because it has missed this relay's own losses.
-  histories_[index] = {.loss = LossEstimator(context_.shared.media_paths.loss_fraction)};
+  histories_[index] = {.loss = LossEstimator(context_.shared.media_paths.average_loss)};
 }
 
 void EngineTable::send_probes() {
@@ -58,7 +67,9 @@ void EngineTable::send_probes() {
     send_probe(next_hop.mac, config.incarnation);
     if (const auto& mac = next_hop.candidate_mac) send_probe(*mac, bind_to_mac(config.incarnation, *mac));
   }
-  if (context_.is_first_worker()) publish_loss();
+  if (!context_.is_first_worker()) return;
+  publish_engine_counts();
+  publish_loss();
 }
 
 std::uint64_t EngineTable::count_unanswered_probes(std::size_t engine_index, std::uint64_t sequence_number) const {
@@ -67,30 +78,51 @@ std::uint64_t EngineTable::count_unanswered_probes(std::size_t engine_index, std
   return sequence_number - std::min(first_number, sequence_number);
 }
 
-// A loss on the paths to a minority of the engines is not this relay's.
-void EngineTable::publish_loss() {
-  absl::InlinedVector<double, 64> fractions;
-  std::size_t lossy_count = 0;
-  bool has_recent_loss = false;
+bool EngineTable::is_silent(std::size_t engine_index) const {
+  const ProbeHistory& history = histories_[engine_index];
+  return !history.loss.has_replied_since(context_.now - kSilenceTimeout) &&
+         (!history.loss.has_replied_since(TimePoint::min()) ||
+          count_unanswered_probes(engine_index, history.last_sequence_number) >= kMinSilentProbeCount);
+}
+
+void EngineTable::publish_engine_counts() {
+  const TimePoint now = context_.now;
   std::uint32_t reachable_count = 0;
+  std::uint32_t responsive_count = 0;
+  std::uint32_t confirmed_count = 0;
   for (std::size_t index = 0; index < index_limit_; ++index) {
-    const ProbeHistory& history = histories_[index];
-    if (!history.loss.has_recent_reply(context_.now)) continue;
-    // Under heavy loss the next reply comes late, and until then this relay must not seem better than another.
-    const std::uint64_t unanswered_count = count_unanswered_probes(index, history.last_sequence_number);
-    const bool has_ended = context_.role.is_active && !history.loss.is_ongoing(context_.now);
-    fractions.push_back(has_ended ? 0 : history.loss.estimate_loss_fraction(unanswered_count, context_.now));
-    lossy_count += history.loss.is_lossy(context_.now) ? 1 : 0;
-    has_recent_loss |= history.loss.has_recent_loss(context_.now);
+    ProbeHistory& history = histories_[index];
     const bool is_drained = std::ranges::binary_search(drained_engines_, static_cast<EngineIndex>(index));
-    reachable_count += !is_drained && history.loss.is_reachable(context_.now) ? 1 : 0;
+    if (!is_drained) history.usable_time = now;
+    if (is_drained || !history.loss.has_replied_since(now - kMinOutageDuration)) history.outage_time = now;
+    reachable_count += !is_drained && history.loss.has_replied_since(now - kReachabilityTimeout) ? 1 : 0;
+    // An engine whose control link has been reset still carries its calls, and usually reconnects.
+    responsive_count += history.usable_time > now - kReachabilityTimeout && !is_silent(index) ? 1 : 0;
+    confirmed_count +=
+        history.outage_time < now - kConfirmationDelay && history.loss.has_replied_since(now - kMaxConfirmationAge) ? 1
+                                                                                                                    : 0;
   }
-  auto* const median = fractions.begin() + fractions.size() / 2;
-  std::ranges::nth_element(fractions, median);
-  context_.shared.media_paths.loss_fraction = fractions.empty() ? 0 : *median;
-  context_.shared.media_paths.is_lossy = 2 * lossy_count > fractions.size();
-  context_.shared.media_paths.has_recent_loss = has_recent_loss;
-  context_.shared.media_paths.reachable_engine_count = reachable_count;
+  MediaPaths& paths = context_.shared.media_paths;
+  paths.reachable_engine_count = reachable_count;
+  paths.responsive_engine_count = responsive_count;
+  paths.confirmed_engine_count = confirmed_count;
+}
+
+// A loss on the paths to half of the engines or fewer is not this relay's.
+void EngineTable::publish_loss() {
+  absl::InlinedVector<ProbeLoss, 64> losses;
+  for (const ProbeHistory& history : histories_) {
+    if (history.loss.has_replied_since(context_.now - kReachabilityTimeout)) losses.push_back(history.loss.get_loss());
+  }
+  const std::size_t count = (losses.size() + 1) / 2;
+  std::ranges::nth_element(losses, losses.begin() + count, {}, &ProbeLoss::average);
+  ProbeLoss mean;
+  for (const ProbeLoss& loss : std::span(losses).first(count)) {
+    mean.recent += loss.recent / static_cast<double>(count);
+    mean.average += loss.average / static_cast<double>(count);
+  }
+  context_.shared.media_paths.recent_loss = mean.recent;
+  context_.shared.media_paths.average_loss = mean.average;
 }
 
 void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Bytes payload) {
@@ -113,8 +145,11 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
   context_.shared.permission.record_epoch(reply->epoch);
   if (sequence_number < engine.min_reply_sequence_number) return;
   ProbeHistory& history = histories_[to_underlying(reply->echo.engine)];
+  const bool was_silent = is_silent(to_underlying(reply->echo.engine));
   history.loss.record_reply(count_unanswered_probes(to_underlying(reply->echo.engine), sequence_number), context_.now);
   engine.min_reply_sequence_number = sequence_number + 1;
+  // The next round may be late, if the control thread is.
+  if (was_silent) publish_engine_counts();
 
   link_monitor_.record_probe_reply(engine.next_hop);
   neighbors_.mark_verified(engine.next_hop, engine.address);
@@ -129,8 +164,7 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
                                   .epoch = reply->epoch,
                                   .consumed_packet_count = reply->consumed_packet_count,
                                   .has_crossed_guard = has_crossed_guard,
-                                  .loss = {history.loss.get_loss_fraction(), history.loss.is_lossy(context_.now),
-                                           history.loss.has_recent_loss(context_.now)}});
+                                  .loss = history.loss.get_loss()});
 }
 
 // An RTP packet of no call. It advances the engine's consumed_packet_count even when the engine has no calls.

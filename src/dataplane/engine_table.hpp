@@ -35,10 +35,16 @@ class EngineTable {
     std::uint64_t first_sequence_number = 0;
     std::uint64_t last_sequence_number = 0;
     LossEstimator loss{0};
+    // When it last was not in drained_engines_.
+    TimePoint usable_time = TimePoint::min();
+    // When it last was in drained_engines_, or had not answered for several probes of a standby.
+    TimePoint outage_time = TimePoint::min();
   };
 
   // Returns the number of probes that were sent after the last answered one, and before `sequence_number`.
   std::uint64_t count_unanswered_probes(std::size_t engine_index, std::uint64_t sequence_number) const;
+  bool is_silent(std::size_t engine_index) const;
+  void publish_engine_counts();
   void publish_loss();
   void send_canary(Fencing fencing, const MacAddress& next_hop, Endpoint source, Endpoint destination);
   void record_media_outage(const packet::ProbeReply& reply);

@@ -21,6 +21,8 @@ constexpr Duration kMaxDenseSilence = 20ms;
 // The gateway is asked this often, and after a miss kGatewayRetryCount times within one such interval.
 constexpr Duration kGatewayPollInterval = 200ms;
 constexpr int kGatewayRetryCount = 4;
+// What PathMonitor counts for those retries.
+constexpr Duration kGatewayTimeout = 48ms;
 
 constexpr Duration kMacTestInterval = 250ms;
 // The second MAC counts as refused after this many unanswered tests on a link that is otherwise up.
@@ -59,7 +61,9 @@ void LinkMonitor::record_probe_reply(NeighborIndex next_hop) {
 void LinkMonitor::record_arp_reply(Ipv4Address sender) {
   record_round_trip();
   if (sender != context_.config.gateway) return;
-  context_.shared.media_paths.gateway.record_reply(context_.now);
+  PathMonitor& gateway = context_.shared.media_paths.gateway;
+  if (gateway.get_unanswered_duration() > Duration::zero()) gateway_return_time_ = context_.now;
+  gateway.record_reply(context_.now);
   gateway_request_count_ = 0;
 }
 
@@ -96,7 +100,9 @@ void LinkMonitor::check_link() {
   check_transmit_queue();
   if (!context_.is_first_worker()) return;
   check_gateway();
+  publish_gateway_state();
   measure_silence();
+  context_.shared.media_paths.check_time = empty_queue_time_;
   const Duration timeout = context_.config.media_link_timeout;
   const Duration request_interval = timeout / kRequestRoundsPerTimeout;
   const bool is_up = silence_ < timeout;
@@ -137,6 +143,14 @@ void LinkMonitor::check_gateway() {
   gateway_request_count_ = std::min(gateway_request_count_, kGatewayRetryCount) + 1;
   neighbors_.send_request(gateway, knows_mac ? gateway.mac : packet::kBroadcastMac);
   context_.shared.media_paths.gateway.record_request(context_.now, empty_queue_time_);
+}
+
+void LinkMonitor::publish_gateway_state() {
+  if (gateway_ == NeighborIndex::none) return;
+  MediaPaths& paths = context_.shared.media_paths;
+  paths.is_gateway_silent = paths.gateway.get_unanswered_duration() >= kGatewayTimeout;
+  paths.is_gateway_confirmed = paths.gateway.get_reply_time() > context_.now - kGatewayPollInterval - kMaxWorkerSleep &&
+                               gateway_return_time_ < context_.now - kConfirmationDelay;
 }
 
 bool LinkMonitor::is_peer_mac(const MacAddress& mac) const {

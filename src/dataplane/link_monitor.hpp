@@ -53,6 +53,7 @@ class LinkMonitor {
   void measure_silence();
   void update_peers();
   void check_gateway();
+  void publish_gateway_state();
   void check_transmit_queue();
   bool has_blocked_transmit_queue() const;
   void check_second_mac();
@@ -79,6 +80,8 @@ class LinkMonitor {
   TimePoint empty_queue_time_ = TimePoint::min();
   TimePoint gateway_request_time_ = TimePoint::min();
   int gateway_request_count_ = 0;
+  // When the gateway last answered after a miss.
+  TimePoint gateway_return_time_ = TimePoint::min();
 
   TimePoint next_echo_time_ = TimePoint::min();
   // SharedState::echo_reply_count at this worker's previous request.

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <cstdint>
 #include <optional>
 
-#include "common/time.hpp"
+#include "common/delivery_score.hpp"
 
 namespace pomona::dataplane {
 
@@ -13,58 +11,31 @@ namespace pomona::dataplane {
 // delay nor a dead destination counts.
 class LossEstimator {
  public:
-  explicit LossEstimator(double initial_loss_fraction) : loss_fraction_(initial_loss_fraction) {}
+  explicit LossEstimator(double initial_average) : loss_{.average = initial_average} {}
 
   // `lost_count` is the number of unanswered requests between this reply and the previous one.
   void record_reply(std::uint64_t lost_count, TimePoint now) {
-    loss_fraction_ = estimate_loss_fraction(lost_count, now);
+    const double request_interval_s =
+        std::min(to_seconds(now - reply_time_.value_or(now)) / static_cast<double>(lost_count + 1), kMaxWeightS);
+    const double lost_s = std::min(request_interval_s * static_cast<double>(lost_count), kMaxWeightS);
+    const auto update_fraction = [&](double& fraction, double time_constant_s) {
+      fraction = (fraction * time_constant_s + lost_s) / (time_constant_s + lost_s + request_interval_s);
+    };
+    update_fraction(loss_.recent, 0.2);
+    update_fraction(loss_.average, 2);
     reply_time_ = now;
-    if (lost_count == 0 || gap_times_.back() > now - kMinGapInterval) return;
-    std::ranges::rotate(gap_times_, gap_times_.begin() + 1);
-    gap_times_.back() = now;
-    const bool is_recurring = gap_times_.front() > now - kHoldTime;
-    if (is_lossy(now) ? loss_fraction_ >= kRenewalThreshold : is_recurring && loss_fraction_ >= kLossThreshold) {
-      lossy_deadline_ = now + kHoldTime;
-    }
   }
 
-  double get_loss_fraction() const { return loss_fraction_; }
-
-  // Returns the fraction that a reply with `lost_count` would result in.
-  double estimate_loss_fraction(std::uint64_t lost_count, TimePoint now) const {
-    const double interval_s = to_seconds(now - reply_time_.value_or(now));
-    const double sample = static_cast<double>(lost_count) / static_cast<double>(lost_count + 1);
-    return loss_fraction_ + (sample - loss_fraction_) * interval_s / (interval_s + to_seconds(kTimeConstant));
-  }
-
-  // Returns whether the loss is both high and recurring, which excludes a single outage.
-  bool is_lossy(TimePoint now) const { return now < lossy_deadline_; }
-  // A loss that has ended is a reason to avoid a path, but not to move calls off it.
-  bool is_ongoing(TimePoint now) const { return gap_times_.back() > now - kMaxOngoingAge; }
-  // A move begins only at such a time, so that none follows the end of a loss by more than kMaxRecentLossAge.
-  bool has_recent_loss(TimePoint now) const { return gap_times_.back() > now - kMaxRecentLossAge; }
-  bool has_recent_reply(TimePoint now) const { return reply_time_ > now - kTimeConstant; }
-  bool is_reachable(TimePoint now) const { return reply_time_ > now - kReachabilityTimeout; }
+  const ProbeLoss& get_loss() const { return loss_; }
+  bool has_replied_since(TimePoint time) const { return reply_time_ > time; }
 
  private:
-  static constexpr Duration kTimeConstant = 2s;
-  static constexpr Duration kHoldTime = 5s;
-  static constexpr Duration kMaxOngoingAge = 1s;
-  static constexpr Duration kMaxRecentLossAge = 100ms;
-  // Ten probes of a standby.
-  static constexpr Duration kReachabilityTimeout = 500ms;
-  static constexpr double kLossThreshold = 0.05;
-  // Hysteresis, so that a loss near kLossThreshold does not alternate between the states.
-  static constexpr double kRenewalThreshold = 0.02;
-  static constexpr std::size_t kMinGapCount = 3;
-  // Closer gaps are one occasion: the replies to a backlog arrive together, and may be out of order.
-  static constexpr Duration kMinGapInterval = 2ms;
+  // A reply, and a run of lost requests, each count for this many seconds at most. So a flapping link is lossy, and
+  // one that has had a single outage is not.
+  static constexpr double kMaxWeightS = 0.015;
 
-  double loss_fraction_;
+  ProbeLoss loss_;
   std::optional<TimePoint> reply_time_;
-  // When the latest runs of lost requests ended, oldest first.
-  std::array<std::optional<TimePoint>, kMinGapCount> gap_times_;
-  TimePoint lossy_deadline_ = TimePoint::min();
 };
 
 }  // namespace pomona::dataplane

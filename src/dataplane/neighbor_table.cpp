@@ -21,7 +21,7 @@ Duration get_refresh_interval(Ipv4Address address) {
   return kRefreshInterval * (256 + hash) / 512;
 }
 
-std::atomic<RecentArpRequest>& get_recent_request(const WorkerContext& context, Ipv4Address address) {
+std::atomic<RecentRequest>& get_recent_request(const WorkerContext& context, Ipv4Address address) {
   auto& requests = context.shared.recent_arp_requests;
   return requests[to_underlying(address) % requests.size()];
 }
@@ -32,9 +32,7 @@ std::uint32_t get_time_ms(TimePoint time) { return static_cast<std::uint32_t>(ti
 
 NeighborIndex NeighborTable::acquire_next_hop(Ipv4Address destination) {
   if (destination == Ipv4Address{}) return NeighborIndex::none;
-  const DataplaneConfig& config = context_.config;
-  const Ipv4Address address =
-      config.on_link_prefix.contains(destination) ? destination : config.gateway.value_or(destination);
+  const Ipv4Address address = get_next_hop_address(destination);
   const auto found = indexes_.find(address);
   const NeighborIndex index = found != indexes_.end() ? found->second : add_neighbor(address);
   if (index != NeighborIndex::none) {
@@ -42,6 +40,16 @@ NeighborIndex NeighborTable::acquire_next_hop(Ipv4Address destination) {
     send_due_request(get_neighbor(index));
   }
   return index;
+}
+
+Ipv4Address NeighborTable::get_next_hop_address(Ipv4Address destination) const {
+  const DataplaneConfig& config = context_.config;
+  return config.on_link_prefix.contains(destination) ? destination : config.gateway.value_or(destination);
+}
+
+const Neighbor& NeighborTable::find_next_hop(Ipv4Address destination) const {
+  const auto found = indexes_.find(get_next_hop_address(destination));
+  return neighbors_[to_underlying(found != indexes_.end() ? found->second : NeighborIndex::none)];
 }
 
 void NeighborTable::release_neighbor(NeighborIndex index) {
@@ -91,7 +99,7 @@ NeighborIndex NeighborTable::learn_binding(const NeighborBinding& binding, Frame
 
 // A reply does not name its request. But requests stop at the first reply, so the last reply gives the exact time.
 void NeighborTable::report_reply_delay(Ipv4Address sender, TimePoint min_arrival_time) {
-  const RecentArpRequest request = get_recent_request(context_, sender);
+  const RecentRequest request = get_recent_request(context_, sender);
   if (request.address == sender) report_delay(sender, (get_time_ms(min_arrival_time) - request.time_ms) * 1ms);
 }
 
@@ -150,7 +158,7 @@ void NeighborTable::send_due_request(Neighbor& neighbor) {
 // Every worker learns from every reply, so one request per interval serves them all. Returns the age of that one, if it
 // has been sent. A hash collision or a race only causes another request.
 std::optional<Duration> NeighborTable::find_recent_request_age(const Neighbor& neighbor) const {
-  const RecentArpRequest previous = get_recent_request(context_, neighbor.address);
+  const RecentRequest previous = get_recent_request(context_, neighbor.address);
   const Duration interval = std::max(neighbor.request_interval, neighbor.is_resolved ? kMinRequestInterval : 0ms);
   const Duration age = (get_time_ms(context_.now) - previous.time_ms) * 1ms;
   return previous.address == neighbor.address && age < interval ? std::optional(age) : std::nullopt;

@@ -48,6 +48,9 @@ class NeighborTable {
 
   Neighbor& get_neighbor(NeighborIndex index) { return neighbors_[to_underlying(index)]; }
 
+  // Returns the entry that acquire_next_hop has made for `destination`, or that of NeighborIndex::none.
+  const Neighbor& find_next_hop(Ipv4Address destination) const;
+
   // Returns the neighbor's MAC. If that is not yet known, holds `received_frame` and returns nullptr.
   const MacAddress* resolve_or_hold(NeighborIndex index, Bytes received_frame) {
     Neighbor& neighbor = get_neighbor(index);
@@ -86,6 +89,7 @@ class NeighborTable {
   }
 
  private:
+  Ipv4Address get_next_hop_address(Ipv4Address destination) const;
   NeighborIndex add_neighbor(Ipv4Address address);
   void hold_frame(Neighbor& neighbor, Bytes frame);
   void send_due_request(Neighbor& neighbor);

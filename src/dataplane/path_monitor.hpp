@@ -42,7 +42,12 @@ class PathMonitor {
   std::atomic<TimePoint> reply_time_{TimePoint::min()};
 };
 
-// What a relay must reach to carry calls.
+// A path that has been silent is confirmed only once it has answered for this long again. By then the other relays have
+// had an answer too, even if they needed an ARP request first.
+inline constexpr Duration kConfirmationDelay = 300ms;
+
+// What a relay must reach to carry calls. A path is silent if it has failed for certain, and confirmed if it has just
+// answered. After a failure that all relays share, it stops being confirmed on each before it is silent on any.
 struct MediaPaths {
   // Also true without a gateway.
   bool is_gateway_down(TimePoint now) const { return gateway.get_reply_time() < now - 500ms; }
@@ -51,13 +56,27 @@ struct MediaPaths {
   PathMonitor gateway;
   // Any round trip on the media link is a reply. Only an active records requests.
   PathMonitor link{3ms};
-  // The paths to most of the engines that answer are lossy.
-  std::atomic<bool> is_lossy = false;
-  // The median over those engines. The active leaves out losses that have ended.
-  std::atomic<double> loss_fraction = 0;
-  // On the path to any of them.
-  std::atomic<bool> has_recent_loss = false;
+  // Worker 0 has handled every reply that arrived before this time.
+  std::atomic<TimePoint> check_time{};
+
+  std::atomic<bool> is_gateway_silent = false;
+  std::atomic<bool> is_gateway_confirmed = true;
+
+  // The fields of a ProbeLoss: the mean over the better half of the engines that answer.
+  std::atomic<double> recent_loss = 0;
+  std::atomic<double> average_loss = 0;
+  // Of the engines that have or accept calls: those that have answered in the last 500 ms, those that are not silent,
+  // and those that are confirmed.
   std::atomic<std::uint32_t> reachable_engine_count = 0;
+  std::atomic<std::uint32_t> responsive_engine_count = 0;
+  std::atomic<std::uint32_t> confirmed_engine_count = 0;
+
+  // Of all workers: the legs with an SBC address, those whose SBC answers frequent probes or once did, and those of the
+  // latter whose SBC is silent, or is not confirmed.
+  std::atomic<int> leg_count = 0;
+  std::atomic<int> probed_leg_count = 0;
+  std::atomic<int> silent_leg_count = 0;
+  std::atomic<int> unconfirmed_leg_count = 0;
 };
 
 }  // namespace pomona::dataplane

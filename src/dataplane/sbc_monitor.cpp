@@ -1,5 +1,7 @@
 #include "dataplane/sbc_monitor.hpp"
 
+#include <utility>
+
 #include "packet/icmp.hpp"
 
 namespace pomona::dataplane {
@@ -10,53 +12,119 @@ constexpr Duration kProbeInterval = 4s;
 constexpr Duration kRoundInterval = 50ms;
 constexpr std::size_t kMaxProbesPerRound = 128;
 
+// An address is major if it has this fraction of the legs.
+constexpr int kMaxMajorSbcCount = 32;
+constexpr Duration kMajorProbeInterval = 50ms;
+// After a missed reply the probes are repeated at kRetryInterval, so that a lossy path does not look silent.
+constexpr Duration kRetrySilence = 70ms;
+constexpr Duration kRetryInterval = 10ms;
+constexpr Duration kMaxConfirmedSilence = 100ms;
+constexpr Duration kSilenceTimeout = 150ms;
+
 }  // namespace
 
 SbcMonitor::SbcMonitor(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors)
-    : context_(context),
-      transmitter_(transmitter),
-      neighbors_(neighbors),
-      gateway_(neighbors.acquire_next_hop(context.config.gateway.value_or(Ipv4Address{}))) {}
+    : context_(context), transmitter_(transmitter), neighbors_(neighbors) {}
 
 void SbcMonitor::replace_address(Ipv4Address previous, Ipv4Address address) {
   if (previous == address) return;
   if (previous != Ipv4Address{}) --sbcs_.at(previous).leg_count;
   if (address != Ipv4Address{}) ++sbcs_[address].leg_count;
+  leg_count_ += (address != Ipv4Address{} ? 1 : 0) - (previous != Ipv4Address{} ? 1 : 0);
 }
 
 void SbcMonitor::send_due_probes() {
-  if (context_.now < next_round_time_) return;
+  if (context_.now >= next_round_time_) run_round();
+  if (context_.now >= major_check_time_ + kRetryInterval / 2) probe_major_sbcs();
+}
+
+void SbcMonitor::run_round() {
   next_round_time_ = context_.now + kRoundInterval;
   // An entry outlasts its legs, so that the next call finds that its SBC has answered.
   absl::erase_if(sbcs_, [&](const auto& entry) {
-    return entry.second.leg_count == 0 && context_.now - kSbcTimeout > entry.second.next_probe_time;
+    const Sbc& sbc = entry.second;
+    return sbc.leg_count == 0 &&
+           context_.now - kSbcTimeout >
+               std::max(sbc.next_probe_time, sbc.reply_time.value_or(TimePoint{}) + kProbeInterval);
   });
-  const Neighbor& gateway = neighbors_.get_neighbor(gateway_);
-  if (!gateway.is_resolved) return;
+  const auto is_major = [&](const Sbc& sbc) {
+    return sbc.leg_count > 0 && std::cmp_greater_equal(sbc.leg_count * kMaxMajorSbcCount, leg_count_);
+  };
+  absl::erase_if(major_sbcs_, [&](const auto& entry) {
+    const auto sbc = sbcs_.find(entry.first);
+    return sbc == sbcs_.end() || !is_major(sbc->second);
+  });
   std::size_t probe_count = 0;
   for (auto& [address, sbc] : sbcs_) {
-    if (sbc.leg_count == 0 || context_.now < sbc.next_probe_time || !is_routed(address)) continue;
-    if (++probe_count > kMaxProbesPerRound) return;
-    sbc.next_probe_time = context_.now + kProbeInterval;
-    // The probe shares the queues of the media.
-    const packet::Ipv4Header header{.source = context_.config.media_address,
-                                    .destination = address,
-                                    .protocol = packet::IpProtocol::icmp,
-                                    .dscp = packet::kDscpExpeditedForwarding};
-    packet::write_echo(transmitter_.allocate_ipv4(Fencing::exempt, gateway.mac, header, packet::kEchoSize),
-                       {packet::Echo::Type::request, compute_token(context_.now)});
+    if (is_major(sbc) && sbc.has_answered_echo) {
+      major_sbcs_.try_emplace(address);
+    } else if (sbc.leg_count > 0 && context_.now >= sbc.next_probe_time && (is_routed(address) || is_major(sbc)) &&
+               probe_count < kMaxProbesPerRound && send_probe(address)) {
+      ++probe_count;
+      sbc.next_probe_time = context_.now + kProbeInterval;
+    }
   }
+}
+
+void SbcMonitor::probe_major_sbcs() {
+  // A longer interval means that this worker was stalled.
+  const Duration elapsed = std::min(context_.now - std::exchange(major_check_time_, context_.now), 2 * kRetryInterval);
+  LegCounts counts{.total = leg_count_};
+  for (auto& [address, sbc] : major_sbcs_) {
+    sbc.silence += elapsed;
+    if (sbc.silence > kMaxConfirmedSilence) sbc.outage_time = context_.now;
+    const auto leg_count = static_cast<int>(sbcs_.at(address).leg_count);
+    counts.probed += leg_count;
+    counts.silent += sbc.silence >= kSilenceTimeout ? leg_count : 0;
+    counts.unconfirmed += sbc.outage_time > context_.now - kConfirmationDelay ? leg_count : 0;
+
+    // Every worker learns of every reply, so one request per interval serves them all.
+    auto& requests = context_.shared.recent_echo_requests;
+    std::atomic<RecentRequest>& request = requests[to_underlying(address) % requests.size()];
+    const RecentRequest previous = request;
+    const std::uint32_t time_ms = compute_token(context_.now);
+    const bool is_retry = sbc.silence >= kRetrySilence && sbc.silence < kSilenceTimeout + kMajorProbeInterval;
+    const Duration age = previous.address == address
+                             ? Duration(static_cast<std::int32_t>(time_ms - previous.time_ms) * 1ms)
+                             : context_.now - sbc.probe_time;
+    if (abs(age) < (is_retry ? kRetryInterval : kMajorProbeInterval) || !send_probe(address)) continue;
+    request = {address, time_ms};
+    sbc.probe_time = context_.now;
+  }
+  publish_leg_counts(counts);
+}
+
+bool SbcMonitor::send_probe(Ipv4Address address) {
+  const Neighbor& next_hop = neighbors_.find_next_hop(address);
+  if (!next_hop.is_resolved) return false;
+  // The probe shares the queues of the media.
+  const packet::Ipv4Header header{.source = context_.config.media_address,
+                                  .destination = address,
+                                  .protocol = packet::IpProtocol::icmp,
+                                  .dscp = packet::kDscpExpeditedForwarding};
+  packet::write_echo(transmitter_.allocate_ipv4(Fencing::exempt, next_hop.mac, header, packet::kEchoSize),
+                     {packet::Echo::Type::request, compute_token(context_.now)});
+  return true;
+}
+
+void SbcMonitor::publish_leg_counts(const LegCounts& counts) {
+  MediaPaths& paths = context_.shared.media_paths;
+  const LegCounts previous = std::exchange(published_counts_, counts);
+  paths.leg_count += counts.total - previous.total;
+  paths.probed_leg_count += counts.probed - previous.probed;
+  paths.unconfirmed_leg_count += counts.unconfirmed - previous.unconfirmed;
+  paths.silent_leg_count += counts.silent - previous.silent;
 }
 
 bool SbcMonitor::handle_echo_reply(const packet::Ipv4Packet& packet, TimePoint min_arrival_time) {
   const std::optional<packet::Echo> echo = packet::parse_echo(packet);
-  if (!echo || echo->type != packet::Echo::Type::reply || !is_routed(packet.header.source) ||
-      packet.header.destination != context_.config.media_address) {
+  if (!echo || echo->type != packet::Echo::Type::reply || packet.header.destination != context_.config.media_address) {
     return false;
   }
   const Duration age = (compute_token(context_.now) - echo->token) * 1ms;
   if (age > kProbeInterval) return false;
   for (WorkerChannel& channel : context_.shared.channels) channel.bindings.push({packet.header.source});
+  if (!is_routed(packet.header.source)) return true;
   // The time for which the reply may have waited for this worker is no delay of the path.
   const TimePoint request_time = context_.now - age;
   neighbors_.report_delay(packet.header.source, std::max(min_arrival_time, request_time) - request_time);
@@ -69,6 +137,15 @@ void SbcMonitor::record_reply(Ipv4Address address) {
   Sbc& sbc = entry->second;
   if (sbc.is_unreachable(context_.now)) sbc.outage_end_time = context_.now;
   sbc.reply_time = context_.now;
+}
+
+void SbcMonitor::record_echo_reply(Ipv4Address address) {
+  const auto entry = sbcs_.find(address);
+  if (entry == sbcs_.end()) return;
+  record_reply(address);
+  if (const auto major = major_sbcs_.find(address); major != major_sbcs_.end()) major->second.silence = {};
+  Sbc& sbc = entry->second;
+  sbc.has_answered_echo = true;
   // Every worker learns of every reply, so the earliest worker's probe usually serves the others.
   sbc.next_probe_time = context_.now + kProbeInterval + kRoundInterval * static_cast<int>(context_.worker_index);
 }

@@ -1,6 +1,9 @@
 // Tracks whether the SBC addresses of one worker's legs answer. One on the link answers NeighborTable's ARP requests,
-// and one behind the gateway gets ICMP echo requests. Both come from this relay's media address, in any role.
+// and one behind the gateway gets ICMP echo requests. An address with a large share of the legs gets frequent echo
+// requests in either case, for the delivery score. All come from this relay's media address, in any role.
 #pragma once
+
+#include <absl/container/btree_map.h>
 
 #include "dataplane/neighbor_table.hpp"
 
@@ -18,8 +21,9 @@ class SbcMonitor {
   void send_due_probes();
   // Worker 0 only. Returns whether `packet` answers a probe, and reports its delay to the control thread.
   bool handle_echo_reply(const packet::Ipv4Packet& packet, TimePoint min_arrival_time);
-  // For each entry of WorkerChannel::bindings.
+  // For each entry of WorkerChannel::bindings, with a MAC and without one.
   void record_reply(Ipv4Address address);
+  void record_echo_reply(Ipv4Address address);
   // Returns the latest time at which `address` was unreachable, or TimePoint::min().
   TimePoint get_outage_time(Ipv4Address address) const;
 
@@ -29,10 +33,34 @@ class SbcMonitor {
     std::optional<TimePoint> reply_time;
     TimePoint outage_end_time = TimePoint::min();
     TimePoint next_probe_time = TimePoint::min();
+    bool has_answered_echo = false;
 
     bool is_unreachable(TimePoint now) const { return reply_time && now - *reply_time > kSbcTimeout; }
   };
 
+  // An address that has a large share of the legs, and has answered an echo request.
+  struct MajorSbc {
+    // Without this worker's stalls.
+    Duration silence{};
+    // When `silence` was last too long for the address to be confirmed.
+    TimePoint outage_time = TimePoint::min();
+    // Of this worker's latest request.
+    TimePoint probe_time;
+  };
+
+  struct LegCounts {
+    int total = 0;
+    int probed = 0;
+    int silent = 0;
+    int unconfirmed = 0;
+  };
+
+  // Sends the infrequent probes, and selects major_sbcs_.
+  void run_round();
+  void probe_major_sbcs();
+  // Returns false if the next hop is unresolved.
+  bool send_probe(Ipv4Address address);
+  void publish_leg_counts(const LegCounts& counts);
   bool is_routed(Ipv4Address address) const;
   // Returns the time in milliseconds, plus an offset that other hosts cannot guess.
   std::uint32_t compute_token(TimePoint time) const;
@@ -40,9 +68,12 @@ class SbcMonitor {
   WorkerContext& context_;
   Transmitter& transmitter_;
   NeighborTable& neighbors_;
-  NeighborIndex gateway_;
   absl::flat_hash_map<Ipv4Address, Sbc> sbcs_;
+  absl::btree_map<Ipv4Address, MajorSbc> major_sbcs_;
+  int leg_count_ = 0;
+  LegCounts published_counts_;
   TimePoint next_round_time_ = TimePoint::min();
+  TimePoint major_check_time_ = context_.now;
 };
 
 }  // namespace pomona::dataplane

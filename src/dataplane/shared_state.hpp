@@ -23,7 +23,7 @@ struct NeighborBinding {
   MacAddress mac{};
 };
 
-struct alignas(8) RecentArpRequest {
+struct alignas(8) RecentRequest {
   Ipv4Address address{};
   std::uint32_t time_ms = 0;
 };
@@ -98,7 +98,8 @@ struct SharedState {
   std::atomic<bool> announces_own_mac = false;
   std::atomic<std::uint32_t> echo_reply_count = 0;
   // Indexed by address, modulo the size.
-  std::array<std::atomic<RecentArpRequest>, 1021> recent_arp_requests{};
+  std::array<std::atomic<RecentRequest>, 1021> recent_arp_requests{};
+  std::array<std::atomic<RecentRequest>, 1021> recent_echo_requests{};
   // Unused elements are 0. Workers poll it.
   std::array<std::atomic<Ipv4Address>, kMaxPeerCount> peer_media_addresses{};
   // Replaces DataplaneConfig::control_sources. Workers poll the version, which advances after each change.

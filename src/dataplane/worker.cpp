@@ -34,6 +34,7 @@ Duration Worker::poll_queues() {
 
   const bool has_applied_commands = apply_commands();
   channel.bindings.consume_all([&](const NeighborBinding& binding) {
+    if (binding.mac == MacAddress{}) return sbcs_.record_echo_reply(binding.address);
     sbcs_.record_reply(binding.address);
     const NeighborIndex index = neighbors_.learn_binding(binding, backlog_);
     if (kernel_flows_) kernel_flows_->update_neighbor(index);

@@ -9,15 +9,9 @@ namespace {
 // After a switchover is cancelled while forwarding frames, the next waits this long. It exceeds the time for which the
 // successor keeps those frames, which the active has overtaken since.
 constexpr Duration kSwitchoverRetryDelay = 600ms;
-// A standby probes less often, so it needs longer to detect a loss that affects all relays.
-constexpr Duration kLossyMediaDelay = 500ms;
-// Overload also loses probes, and follows the active role.
-constexpr Duration kMinLossySwitchoverInterval = 10s;
-// A new process's loss estimate starts at 0, and needs this long to approach the true loss.
-constexpr Duration kLossWarmupDuration = 3s;
 
-auto get_successor_rank(const VoterLink& standby) {
-  return std::pair(standby.get_relay_state().health, standby.get_relay_state().reachable_engine_count);
+auto get_rank(const VoterLink* standby) {
+  return get_successor_rank(standby->get_relay_state().health, standby->get_relay_state().delivery);
 }
 
 }  // namespace
@@ -45,6 +39,10 @@ Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
   if (relay.health < state_.health && !state_.is_leaving) {
     return make_error("successor {} has health {}", to_underlying(link->get_member().relay), to_string(relay.health));
   }
+  if (!has_adequate_score(relay.delivery, state_.delivery) && !state_.is_leaving) {
+    return make_error("successor {} has a delivery score of {:.3f}, and the active one of {:.3f}",
+                      to_underlying(link->get_member().relay), relay.delivery.score, state_.delivery.score);
+  }
   if (!has_writable_quorum(state_, state_.view->voters)) {
     return make_error("too few voters are reachable and can write their vote files");
   }
@@ -63,32 +61,32 @@ std::uint64_t ActiveRole::get_switchover_id(Member relay) const {
   return get_successor() == relay && (state_.now >= switchover_->start_time || state_.is_leaving) ? switchover_id_ : 0;
 }
 
-const VoterLink* ActiveRole::find_successor(std::optional<RelayId> relay) const {
-  const VoterLink* successor = nullptr;
+std::vector<const VoterLink*> ActiveRole::list_successors() const {
+  std::vector<const VoterLink*> links;
   for (const Member standby : state_.view->standbys) {
     const VoterLink* link = state_.find_link(standby);
-    if (state_.is_reachable(link) && !link->get_relay_state().is_leaving &&
-        relay.value_or(standby.relay) == standby.relay &&
-        (successor == nullptr || get_successor_rank(*link) > get_successor_rank(*successor))) {
-      successor = link;
-    }
+    if (state_.is_reachable(link) && !link->get_relay_state().is_leaving) links.push_back(link);
   }
-  return successor;
+  return links;
+}
+
+const VoterLink* ActiveRole::find_successor(std::optional<RelayId> relay) const {
+  std::vector<const VoterLink*> links = list_successors();
+  std::erase_if(links, [&](const VoterLink* link) { return relay && link->get_member().relay != *relay; });
+  return links.empty() ? nullptr : std::ranges::max(links, {}, get_rank);
 }
 
 void ActiveRole::make_decisions(bool has_lease) {
-  if (state_.media_loss_permille == 0) lossless_time_ = state_.now;
   if (!log_recovery_.poll()) {
     if (const auto replacement = log_recovery_.find_replacement(); replacement && has_lease && !state_.proposal) {
-      state_.add_notice(Notice::Severity::warning, "event=handover cause=log_unavailable");
+      report_handover("cause=log_unavailable");
       state_.proposal = state_.make_successor_view(*state_.view, *replacement, EpochCause::recovery);
     }
     return;
   }
   followers_.update_followers();
   // Each step may propose a view, and only one proposal can be pending.
-  if (has_lease && !state_.proposal && has_writable_quorum(state_, state_.view->voters)) consider_handover();
-  if (has_lease && !state_.proposal) consider_engine_switchover();
+  if (has_lease && !state_.proposal && has_writable_quorum(state_, state_.view->voters)) hand_over_if_due();
   if (has_lease && !state_.proposal) followers_.propose_followers();
   if (has_lease && !state_.proposal) propose_voters();
   const bool needs_successor = state_.is_leaving || state_.voter.get_journal().has_failed;
@@ -112,7 +110,9 @@ void ActiveRole::advance_switchover(bool has_lease) {
   // another one instead.
   const bool can_wait = !switchover_->is_draining && !state_.is_leaving;
   // A standby detects a new engine later than the active, so a lower count is no reason to refuse at once.
-  const bool awaits_engines = can_wait && state_.is_responsive(link) && reaches_fewer_engines(*link);
+  const bool awaits_engines =
+      can_wait && !switchover_->accepts_fewer_engines && state_.is_responsive(link) &&
+      link->get_relay_state().delivery.reachable_engine_count < state_.delivery.reachable_engine_count;
   if ((is_successor_lost && !can_wait) || state_.now >= switchover_->deadline) {
     const std::string_view timeout_cause = awaits_engines ? "engines_unreachable" : "timeout";
     state_.add_notice(Notice::Severity::warning, "event=switchover_cancelled successor={} cause={}",
@@ -135,113 +135,32 @@ void ActiveRole::advance_switchover(bool has_lease) {
   }
 }
 
-// Needs nothing from the control thread or the workers, which may be what has failed.
-void ActiveRole::consider_handover() {
+void ActiveRole::hand_over_if_due() {
   const View& view = *state_.view;
   if (is_cut_off_from_standbys()) {
-    state_.add_notice(Notice::Severity::warning, "event=handover cause=standbys_unreachable");
+    report_handover("cause=standbys_unreachable");
     state_.proposal = state_.make_successor_view(view, view.standbys.front(), EpochCause::active_unhealthy);
     state_.proposal->standbys.assign(view.standbys.begin() + 1, view.standbys.end());
     state_.proposal->journals = view.journals;
     state_.proposal->remove_journals(std::bind_front(std::equal_to(), state_.get_own_id()));
     return;
   }
-  if (const VoterLink* standby = check_media_link()) {
-    state_.add_notice(Notice::Severity::warning, "event=handover cause=link_silent silence_ms={:.1f}",
-                      to_milliseconds(state_.media_paths[kLinkPathIndex].unanswered_duration));
-    state_.proposal = state_.make_successor_view(view, standby->get_member(), EpochCause::active_unhealthy);
+  const std::optional<HandoverPlanner::Handover> handover = planner_.plan_handover(list_successors());
+  if (!handover) return;
+  if (!handover->is_voluntary || followers_.has_lagging_standby()) {
+    state_.proposal = state_.make_successor_view(view, handover->successor, EpochCause::active_unhealthy);
+  } else if (start_switchover(handover->successor.relay)) {
+    switchover_->accepts_fewer_engines = true;
+  } else {
     return;
   }
-  const VoterLink* successor = find_successor(std::nullopt);
-  const bool has_silent_path = state_.health == Health::partial_media;
-  // An active with a lossy link still forwards, so it can wait longer, and then hand over without further loss.
-  const bool is_forwarding = state_.health >= Health::lossy_media;
-  if (successor == nullptr || successor->get_relay_state().health <= state_.health ||
-      (has_silent_path && !reaches_silent_path(*successor)) || (is_forwarding && reaches_fewer_engines(*successor)) ||
-      (state_.health == Health::lossy_media && !has_lower_loss(*successor))) {
-    degradation_time_.reset();
-    return;
-  }
-  degradation_time_ = degradation_time_.value_or(state_.get_running_time());
-  if (state_.health == Health::lossy_media &&
-      (!state_.has_recent_media_loss || !is_media_switchover_due(*degradation_time_)))
-    return;
-  const Duration delay = is_forwarding ? kYieldDelay : kNoiseLimit;
-  // A fault that follows the active role must not move it all the time.
-  const bool may_repeat = view.cause == EpochCause::active_unhealthy || is_forwarding;
-  if ((state_.has_carrier &&
-       !state_.check_timeout(*degradation_time_, has_silent_path ? state_.lease_duration : delay)) ||
-      (state_.health != Health::stalled && may_repeat && !state_.check_timeout(start_time_, kGroupFaultDelay))) {
-    return;
-  }
-  if (!is_forwarding || followers_.has_lagging_standby()) {
-    state_.proposal = state_.make_successor_view(view, successor->get_member(), EpochCause::active_unhealthy);
-  } else if (!start_switchover(successor->get_member().relay)) {
-    return;
-  }
-  state_.add_notice(Notice::Severity::warning, "event=handover cause={}", to_string(state_.health));
+  planner_.record_attempt();
+  report_handover(handover->description);
 }
 
-const VoterLink* ActiveRole::check_media_link() {
-  LinkFailureDetector& detector = state_.link_detector;
-  if (!detector.is_suspect()) return nullptr;
-  state_.check_deadline(state_.now + 1ms);
-  const VoterLink* successor = find_successor(std::nullopt);
-  if (successor == nullptr || successor->get_relay_state().health < Health::lossy_control) return nullptr;
-  detector.record_standby_reply(successor->get_request_time() -
-                                successor->get_relay_state().media_reply_ages[kLinkPathIndex]);
-  const bool may_repeat = state_.view->cause == EpochCause::active_unhealthy;
-  return detector.has_failed(state_.lease_duration, state_.get_running_time()) &&
-                 (!may_repeat || state_.check_timeout(start_time_, kGroupFaultDelay))
-             ? successor
-             : nullptr;
-}
-
-// Engines that only the active cannot reach cost no health, but their calls may not fit on the others. Nor do all
-// engines if no relay reaches the gateway. A successor may have an undetected fault, so calls that have audio stay.
-void ActiveRole::consider_engine_switchover() {
-  const VoterLink* successor = find_successor(std::nullopt);
-  if (successor == nullptr || state_.health < Health::partial_media ||
-      successor->get_relay_state().health < state_.health ||
-      successor->get_relay_state().reachable_engine_count <= state_.reachable_engine_count) {
-    engine_deficit_time_.reset();
-    return;
-  }
-  engine_deficit_time_ = engine_deficit_time_.value_or(state_.get_running_time());
-  if (state_.reachable_engine_count > 0 && !state_.progress.has_engine_shortage) return;
-  const Member member = successor->get_member();
-  // This role still exists, so that attempt has not succeeded.
-  if (last_engine_switchover_ && last_engine_switchover_->first == member &&
-      !state_.check_timeout(last_engine_switchover_->second, kMinLossySwitchoverInterval)) {
-    return;
-  }
-  if (!is_media_switchover_due(*engine_deficit_time_) || !start_switchover(member.relay)) return;
-  engine_deficit_time_.reset();
-  last_engine_switchover_.emplace(member, state_.get_running_time());
-  state_.add_notice(Notice::Severity::warning, "event=handover cause=engines_unreachable");
-}
-
-bool ActiveRole::is_media_switchover_due(RunningTime fault_time) const {
-  return state_.check_timeout(fault_time, kLossyMediaDelay) &&
-         (state_.view->cause != EpochCause::switchover ||
-          state_.check_timeout(start_time_, kMinLossySwitchoverInterval));
-}
-
-bool ActiveRole::reaches_fewer_engines(const VoterLink& standby) const {
-  return standby.get_relay_state().reachable_engine_count < state_.reachable_engine_count;
-}
-
-bool ActiveRole::has_lower_loss(const VoterLink& standby) const {
-  return standby.get_process_reply_time() <= std::max(lossless_time_, state_.now - kLossWarmupDuration) &&
-         standby.get_relay_state().media_loss_permille < state_.media_loss_permille / kMinLossRatio;
-}
-
-bool ActiveRole::reaches_silent_path(const VoterLink& standby) const {
-  for (std::size_t index = 0; index < kLinkPathIndex; ++index) {
-    const TimePoint reply_time = standby.get_request_time() - standby.get_relay_state().media_reply_ages.at(index);
-    if (reply_time > state_.media_silence_times.at(index).value_or(TimePoint::max())) return true;
-  }
-  return false;
+void ActiveRole::report_handover(std::string_view description) {
+  ++state_.counters.handover_count;
+  state_.add_notice(Notice::Severity::warning, "event=handover {}", description);
 }
 
 bool ActiveRole::is_cut_off_from_standbys() const {

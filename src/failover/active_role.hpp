@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "failover/follower_set.hpp"
+#include "failover/handover_planner.hpp"
 #include "failover/log_recovery.hpp"
 
 namespace pomona::failover {
@@ -11,7 +12,7 @@ namespace pomona::failover {
 inline constexpr Duration kSwitchoverTimeout = 500ms;
 
 // The winner of one epoch: it obtains the log, changes the followers and the voters, and gives up the role when asked
-// or unhealthy.
+// or when a standby would deliver more.
 class ActiveRole {
  public:
   ActiveRole(GroupState& state, TimePoint previous_heartbeat_time);
@@ -38,24 +39,18 @@ class ActiveRole {
     TimePoint start_time;
     TimePoint deadline;
     bool is_draining = false;
+    // The delivery score has already allowed for the engines that the successor lacks.
+    bool accepts_fewer_engines = false;
   };
 
-  // Returns the healthiest reachable standby that is not leaving; only `relay` is considered, if it is given.
+  // Returns the reachable standbys that are not leaving.
+  std::vector<const VoterLink*> list_successors() const;
+  // Returns the best of those; only `relay` is considered, if it is given.
   const VoterLink* find_successor(std::optional<RelayId> relay) const;
   void propose_voters();
   void advance_switchover(bool has_lease);
-  void consider_handover();
-  // Returns the standby that should take over from a failed media link, or null.
-  const VoterLink* check_media_link();
-  void consider_engine_switchover();
-  // For a fault of the media network since `fault_time`, during which this relay still forwards.
-  bool is_media_switchover_due(RunningTime fault_time) const;
-  // Returns whether `standby` has had an answer on a path after that path fell silent here. Otherwise the engines or
-  // the gateway may be down, and the standby merely slower to notice.
-  bool reaches_silent_path(const VoterLink& standby) const;
-  bool reaches_fewer_engines(const VoterLink& standby) const;
-  // False while `standby` has measured for too short a time to show this relay's loss.
-  bool has_lower_loss(const VoterLink& standby) const;
+  void hand_over_if_due();
+  void report_handover(std::string_view description);
   // Returns whether several standbys are listed, and all are silent here while other voters still receive from them.
   bool is_cut_off_from_standbys() const;
 
@@ -67,14 +62,7 @@ class ActiveRole {
   std::optional<Switchover> switchover_;
   std::uint64_t switchover_id_ = 0;
   TimePoint earliest_switchover_time_ = TimePoint::min();
-  // Since when a standby has been healthier.
-  std::optional<RunningTime> degradation_time_;
-  // Since when a standby has reached more engines.
-  std::optional<RunningTime> engine_deficit_time_;
-  // The successor and the start time of the last switchover for that reason.
-  std::optional<std::pair<Member, RunningTime>> last_engine_switchover_;
-  // When media_loss_permille was last 0.
-  TimePoint lossless_time_ = TimePoint::min();
+  HandoverPlanner planner_{state_};
 };
 
 }  // namespace pomona::failover

@@ -76,7 +76,8 @@ struct Assignment {
   std::vector<VoterId> voters;
   // Set while this relay has won the epoch, and fetches the log before it becomes active.
   std::optional<LogSource> log_source;
-  // On a standby: the active suspects a fault of its media paths, so probe the engines as often as an active does.
+  // On a standby: it or the active suspects a fault of its media paths, so probe the engines as often as an active
+  // does.
   bool verifies_media = false;
 
   // The rest applies only in the active role.
@@ -113,7 +114,8 @@ struct Progress {
   std::uint64_t assignment_version = 0;
   std::vector<FollowerProgress> followers;
   bool is_switchover_ready = false;
-  // Only in the active role: calls are silent or were just refused, and a further engine might serve them.
+  // Only in the active role: calls are silent, were just refused or cannot be drained, and a further engine might serve
+  // them.
   bool has_engine_shortage = false;
   // Only in the active role: the log has the entries that begin the epoch, such as those for may_lack_changes.
   bool has_begun_epoch = false;

@@ -99,7 +99,7 @@ void Coordinator::learn_view(const View& view) {
   }
   // Two histories can use one epoch number after all durable state was lost, so the active is compared too.
   if (!previous || previous->epoch != view.epoch || previous->active != view.active) begin_epoch(previous);
-  if (active_role_) counters_.eviction_count += active_role_->handle_view_change();
+  if (active_role_) state_.counters.eviction_count += active_role_->handle_view_change();
   state_.request_heartbeats();
 }
 
@@ -107,6 +107,9 @@ void Coordinator::begin_epoch(const std::optional<View>& previous_view) {
   const View& view = *state_.view;
   end_active_role();
   if (previous_view) redirect_stale_neighbors(previous_view->active);
+  if (previous_view && (view.cause == EpochCause::switchover || view.cause == EpochCause::active_unhealthy)) {
+    record_handover(state_);
+  }
   if (view.active != state_.config.self || proposer_.get_proposed_view().value_or(view) != view) {
     proposer_.abandon_ballot();
   }
@@ -157,19 +160,10 @@ void Coordinator::update_measurements() {
   }
   state_.silence_timeout = std::min(state_.lease_duration, state_.config.timers.lease_duration + kMaxLeaseExtension);
   // One lossy path does not show which of its ends is at fault.
-  const bool is_lossy = lossy_count > 1 && lossy_count == reachable_count;
-  const Health control_health = is_lossy ? Health::lossy_control : Health::healthy;
-  state_.health = std::min(reported_health_, control_health);
-  const bool has_media_loss_ended = reported_health_ == Health::lossy_media && !state_.has_recent_media_loss;
-  state_.recent_health = has_media_loss_ended ? control_health : state_.health;
-  state_.link_detector.record_link(state_.media_paths[kLinkPathIndex], state_.now, state_.get_running_time());
-  if (state_.link_detector.is_suspect()) state_.media_suspicion_deadline = state_.now + kMediaSuspicionDuration;
-  for (std::size_t index = 0; index < kLinkPathIndex; ++index) {
-    const Duration silence = state_.media_paths.at(index).unanswered_duration;
-    std::optional<TimePoint>& start_time = state_.media_silence_times.at(index);
-    start_time = silence >= kNoiseLimit / 5 ? std::optional(start_time.value_or(state_.now)) : std::nullopt;
-    if (silence >= kNoiseLimit * 2 / 3) state_.health = std::min(state_.health, Health::partial_media);
-  }
+  state_.has_lossy_control = lossy_count > 1 && lossy_count == reachable_count;
+  state_.delivery = compute_delivery(state_.health, state_.media, state_.has_lossy_control);
+  state_.link_detector.record_link(state_.media.paths[kLinkPath], state_.now, state_.get_running_time());
+  if (suspects_media_fault(state_)) state_.media_suspicion_deadline = state_.now + kMediaSuspicionDuration;
 }
 
 void Coordinator::make_decisions() {
@@ -233,8 +227,9 @@ Assignment Coordinator::make_assignment() const {
     if (view->has_standby(state_.config.self)) {
       assignment.role = Role::standby;
       const VoterLink* active = state_.find_link(view->active);
-      assignment.verifies_media = active != nullptr && active->get_relay_state().suspects_media_fault &&
-                                  active->get_silence(state_.get_running_time()) < kAbsenceTimeout;
+      assignment.verifies_media = state_.now < state_.media_suspicion_deadline ||
+                                  (active != nullptr && active->get_relay_state().suspects_media_fault &&
+                                   active->get_silence(state_.get_running_time()) < kAbsenceTimeout);
       if (get_offered_switchover_id() != 0) assignment.switchover_phase = SwitchoverPhase::receiving;
     }
   }
@@ -273,14 +268,14 @@ Status Coordinator::get_status() const {
   Status status{.role = assignment_.role,
                 .view = state_.view,
                 .health = state_.health,
-                .media = {state_.media_loss_permille, state_.reachable_engine_count},
+                .delivery = state_.delivery,
                 .has_lease = state_.now < get_lease_deadline(),
                 .lease_duration = state_.lease_duration,
                 .disk_error = state_.voter.describe_disk_error(state_.now),
                 .is_waiting_for_voters = election_.is_waiting_for_voters() || is_waiting_for_journals(),
                 .is_switchover_in_progress = active_role_ && active_role_->get_successor(),
                 .quorum = make_quorum_status(state_),
-                .counters = counters_};
+                .counters = state_.counters};
   for (const auto& [id, link] : state_.links) {
     if (is_witness(id) || id == state_.get_own_id() || !link.is_configured) continue;
     const RelayState& relay = link.get_relay_state();
@@ -288,7 +283,7 @@ Status Coordinator::get_status() const {
                             .is_reachable = state_.is_reachable(&link),
                             .health = relay.health,
                             .round_trip = link.get_round_trip(),
-                            .media = {relay.media_loss_permille, relay.reachable_engine_count}});
+                            .delivery = relay.delivery});
   }
   return status;
 }

@@ -46,14 +46,9 @@ class Coordinator {
   // Reports an `epoch` from an authenticated announcement or engine message. Ignored unless it is a higher one.
   void handle_epoch_hint(Epoch epoch, TimePoint now);
   // That of the relay's threads and media link; initially Health::healthy.
-  void set_health(Health health) { reported_health_ = health; }
+  void set_health(Health health) { state_.health = health; }
   void set_carrier(bool has_carrier) { state_.has_carrier = has_carrier; }
-  void set_media_paths(const std::array<MediaPath, kMediaPathCount>& paths) { state_.media_paths = paths; }
-  void set_media_loss(double fraction, bool is_recent) {
-    state_.media_loss_permille = static_cast<std::uint32_t>(fraction * 1000);
-    state_.has_recent_media_loss = is_recent;
-  }
-  void set_reachable_engine_count(std::uint32_t count) { state_.reachable_engine_count = count; }
+  void set_media_measurement(const MediaMeasurement& media) { state_.media = media; }
   // Replaces Config::voters, unless `voters` is invalid. A removed voter is still asked while a view names it.
   Result<> set_voters(std::vector<VoterAddress> voters);
 
@@ -121,14 +116,12 @@ class Coordinator {
   // When the active role began or last had a lease.
   RunningTime last_lease_time_;
   std::optional<Forwarding> forwarding_;
-  Health reported_health_ = Health::healthy;
   // The last one passed to the control thread.
   Assignment assignment_;
   std::vector<Datagram> datagrams_;
   // Of the last refused datagram that a running relay may have sent.
   TimePoint refusal_time_ = TimePoint::min();
   std::string refusal_reason_;
-  Counters counters_;
 };
 
 }  // namespace pomona::failover

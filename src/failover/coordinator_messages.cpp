@@ -10,7 +10,7 @@ Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint no
   if (heartbeat && std::holds_alternative<VoteReply>(heartbeat->body) && !state_.links.contains(heartbeat->sender))
     return {};
   if (Result<> result = heartbeat.and_then([&](const Heartbeat& message) { return check_sender(message); }); !result) {
-    ++counters_.invalid_heartbeat_count;
+    ++state_.counters.invalid_heartbeat_count;
     // SBCs can reach the media network, so only a voter's address counts there.
     const auto is_source = [&](const VoterAddress& voter) { return voter.media == source.endpoint; };
     if (source.network == Network::control || std::ranges::any_of(state_.config.voters, is_source)) {
@@ -113,8 +113,7 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
                    .view = state_.view,
                    .health = state_.health,
                    .is_leaving = state_.is_leaving,
-                   .media_loss_permille = state_.media_loss_permille,
-                   .reachable_engine_count = state_.reachable_engine_count,
+                   .delivery = state_.delivery,
                    .media_mac = config.media_mac,
                    .lease_duration = std::min(lease_duration, kMaxLeaseDuration),
                    .configured_voters = state_.list_configured_voters()};
@@ -132,7 +131,7 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
       relay.witness_fingerprints[id] = get_fingerprint(link.get_vote().incarnation);
     }
   }
-  std::ranges::transform(state_.media_paths, relay.media_reply_ages.begin(), [&](const MediaPath& path) {
+  std::ranges::transform(state_.media.paths, relay.media_reply_ages.begin(), [&](const MediaPath& path) {
     return state_.now - std::clamp(path.reply_time, state_.now - kAbsenceTimeout, state_.now);
   });
   return relay;
@@ -166,7 +165,7 @@ void Coordinator::send_requests() {
 
 void Coordinator::handle_write_result(Result<> result, TimePoint now) {
   state_.advance_time(now);
-  counters_.vote_write_failure_count += result ? 0 : 1;
+  state_.counters.vote_write_failure_count += result ? 0 : 1;
   state_.voter.handle_write_result(std::move(result), state_.now);
   state_.links.at(state_.get_own_id()).request_heartbeat();
 }

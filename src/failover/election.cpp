@@ -143,7 +143,7 @@ Duration Election::get_candidate_delay() const {
   };
   const auto get_fitness = [&](const VoterLink& link, Health health, bool is_leaving) {
     // A fetch costs less than a relay that cannot forward. A relay that is leaving can still pass its log on.
-    return std::tuple(health >= (has_log(link) ? Health::lossy_media : Health::healthy), !link.get_journal().has_failed,
+    return std::tuple(health == Health::healthy, !link.get_journal().has_failed,
                       std::ranges::count(listed, link.get_member()) != 0, has_log(link), !is_leaving);
   };
   const VoterLink& own_link = state_.links.at(state_.get_own_id());
@@ -156,12 +156,12 @@ Duration Election::get_candidate_delay() const {
     if (is_witness(id) || id == state_.get_own_id() || !link.is_known()) continue;
     const auto other_fitness = get_fitness(link, other.health, other.is_leaving);
     // A relay that cannot forward may be the one that is cut off.
-    if (other_fitness > fitness && (state_.is_reachable(&link) || state_.health <= Health::partial_media)) {
+    if (other_fitness > fitness && (state_.is_reachable(&link) || state_.health != Health::healthy)) {
       return kYieldDelay;
     }
     if (other_fitness == fitness && state_.is_responsive(&link) &&
-        std::tuple(other.health, other.reachable_engine_count, state_.get_own_id()) >
-            std::tuple(state_.health, state_.reachable_engine_count, id)) {
+        std::pair(get_successor_rank(other.health, other.delivery), state_.get_own_id()) >
+            std::pair(get_successor_rank(state_.health, state_.delivery), id)) {
       delay += turn;
     }
   }

@@ -1,5 +1,7 @@
 #include "failover/follower_set.hpp"
 
+#include "failover/handover_planner.hpp"
+
 #include <functional>
 
 namespace pomona::failover {
@@ -179,9 +181,11 @@ FollowerSet::Fault FollowerSet::detect_fault(const FollowerState& follower) {
       !state_.is_responsive(link)) {
     return {absent, "silent"};
   }
-  // An active that is unwell keeps the standbys to which it may have to hand over.
-  const bool is_healthier = !is_witness(follower.member.id) && link->get_relay_state().health > state_.recent_health;
-  const Duration delay = is_healthier ? kYieldDelay : Duration::zero();
+  // An active keeps the standbys to which it may soon hand over.
+  constexpr double kMinProtectedAdvantage = 0.05;
+  const bool is_better =
+      !is_witness(follower.member.id) && compute_advantage(state_, link->get_relay_state()) > kMinProtectedAdvantage;
+  const Duration delay = is_better ? kYieldDelay : Duration::zero();
   const Duration lag = get_progress(follower.member).lag;
   const Duration noise = std::max(link->get_longest_silence(state_.get_running_time()),
                                   std::min(link->estimate_worker_stall(state_.get_running_time()), kNoiseLimit));

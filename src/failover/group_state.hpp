@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -90,19 +91,18 @@ struct GroupState {
   // The latest epoch in which the control thread was told to be active.
   Epoch last_active_epoch{};
   Health health = Health::healthy;
-  std::array<MediaPath, kMediaPathCount> media_paths;
+  MediaMeasurement media;
+  // The control network loses requests to every other voter.
+  bool has_lossy_control = false;
+  Delivery delivery;
   LinkFailureDetector link_detector;
-  // Until then, this relay as the active sets RelayState::suspects_media_fault.
+  // Until then, this relay suspects a fault of its media paths. See Assignment::verifies_media.
   TimePoint media_suspicion_deadline = TimePoint::min();
   // Of the media interface. Its loss is no noise, and the switch floods every call until the virtual MAC moves.
   bool has_carrier = true;
-  std::uint32_t media_loss_permille = 0;
-  bool has_recent_media_loss = false;
-  // Like `health`, but without a media loss that has ended and only remains in the estimate.
-  Health recent_health = Health::healthy;
-  std::uint32_t reachable_engine_count = 0;
-  // When each path began to look silent.
-  std::array<std::optional<TimePoint>, kMediaPathCount> media_silence_times;
+  // When the latest epochs began that a switchover or a handover caused, oldest first.
+  std::deque<TimePoint> handover_times;
+  Counters counters;
   bool is_leaving = false;
   ExitCondition exit_condition{};
   // Empty until the control thread has handled the newest assignment, so that no decision rests on an older one.

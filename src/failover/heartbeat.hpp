@@ -45,10 +45,6 @@ struct VoteReply {
   JournalReport journal;
 };
 
-// The engines, the gateway, and any host on the media link. Release 0.2.0 has only the first two.
-inline constexpr std::size_t kMediaPathCount = 3;
-inline constexpr std::size_t kLinkPathIndex = 2;
-
 // Enough of an incarnation to tell two witnesses apart.
 constexpr std::uint32_t get_fingerprint(Incarnation incarnation) { return to_underlying(incarnation) >> 32; }
 
@@ -58,9 +54,7 @@ struct RelayState {
   std::optional<View> view;
   Health health = Health::healthy;
   bool is_leaving = false;
-  // Of recent probes of the engines.
-  std::uint32_t media_loss_permille = 0;
-  std::uint32_t reachable_engine_count = 0;
+  Delivery delivery;
   MacAddress media_mac{};
   // The shortest that would have outlasted the stalls which this relay has recently observed.
   Duration lease_duration{};

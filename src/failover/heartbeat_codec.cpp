@@ -14,13 +14,47 @@ constexpr std::size_t kTagSize = 8;
 // Sums and differences of such times do not overflow.
 constexpr Duration kMaxTime = std::chrono::years(100);
 
+// The values of RelayState.health above Health::no_media.
+enum WireHealth : std::uint8_t { kPartialMedia = 2, kLossyMedia, kLossyControl, kHealthy };
+
+std::uint32_t encode_health(const RelayState& state) {
+  // The loss from which release 0.2.0 calls a link lossy.
+  constexpr double kMinLoss = 0.05;
+  if (state.health != Health::healthy) return to_underlying(state.health);
+  if (state.delivery.loss >= kMinLoss) return kLossyMedia;
+  return state.delivery.score < 1 - kMinLoss ? kLossyControl : kHealthy;
+}
+
+std::uint32_t to_permille(double fraction) { return static_cast<std::uint32_t>(std::lround(fraction * 1000)); }
+
+// Returns what a relay of release 0.2.0 would report. It probes every 50 ms, and knows nothing of the SBCs.
+Delivery infer_delivery(const RelayState& state, std::int64_t wire_health) {
+  constexpr Duration kMaxConfirmationAge = 55ms;
+  const Delivery& reported = state.delivery;
+  const bool is_gateway_silent = wire_health == kPartialMedia && reported.reachable_engine_count > 0;
+  const bool has_engine_reply = state.media_reply_ages[kEnginePath] < kMaxConfirmationAge;
+  return compute_delivery(state.health,
+                          {.is_gateway_silent = is_gateway_silent,
+                           .is_gateway_confirmed = !is_gateway_silent,
+                           .loss = {reported.loss, reported.loss},
+                           .reachable_engine_count = reported.reachable_engine_count,
+                           .confirmed_engine_count = has_engine_reply ? reported.reachable_engine_count : 0,
+                           .probed_leg_fraction = 1},
+                          wire_health == kLossyControl);
+}
+
 void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& message) {
   message.set_incarnation(to_underlying(state.incarnation));
   if (state.view) *message.mutable_view() = to_proto(*state.view);
-  message.set_health(to_underlying(state.health));
+  message.set_health(encode_health(state));
   message.set_is_leaving(state.is_leaving);
-  message.set_media_loss_permille(state.media_loss_permille);
-  message.set_reachable_engine_count(state.reachable_engine_count);
+  message.set_media_loss_permille(to_permille(state.delivery.loss));
+  message.set_reachable_engine_count(state.delivery.reachable_engine_count);
+  proto::Heartbeat::Scores& scores = *message.mutable_scores();
+  scores.set_score_permille(to_permille(state.delivery.score));
+  scores.set_confirmed_score_permille(to_permille(state.delivery.confirmed_score));
+  scores.set_probed_leg_permille(to_permille(state.delivery.probed_leg_fraction));
+  scores.set_confirmed_engine_count(state.delivery.confirmed_engine_count);
   message.set_media_mac(state.media_mac.data(), state.media_mac.size());
   message.set_lease_duration_ns(state.lease_duration.count());
   message.set_group_time_us(state.group_time.count());
@@ -100,17 +134,30 @@ class HeartbeatReader : public ProtoReader {
     return TimePoint(Duration(read_integer(name, value, -kMaxTime.count(), kMaxTime.count())));
   }
 
+  double read_permille(std::string_view name, std::uint32_t value) {
+    return static_cast<double>(read_integer(name, value, 0, 1000)) / 1000;
+  }
+
+  Delivery read_delivery(const proto::Heartbeat::RelayState& message) {
+    const proto::Heartbeat::Scores& scores = message.scores();
+    return {.score = read_permille("score_permille", scores.score_permille()),
+            .confirmed_score = read_permille("confirmed_score_permille", scores.confirmed_score_permille()),
+            .loss = read_permille("media_loss_permille", message.media_loss_permille()),
+            .probed_leg_fraction = read_permille("probed_leg_permille", scores.probed_leg_permille()),
+            .reachable_engine_count = message.reachable_engine_count(),
+            .confirmed_engine_count = scores.confirmed_engine_count()};
+  }
+
   RelayState read_relay_state(const proto::Heartbeat::RelayState& message) {
-    RelayState state{
-        .incarnation = Incarnation{message.incarnation()},
-        .health = static_cast<Health>(read_integer("health", message.health(), 0, to_underlying(Health::healthy))),
-        .is_leaving = message.is_leaving(),
-        .media_loss_permille = message.media_loss_permille(),
-        .reachable_engine_count = message.reachable_engine_count(),
-        .lease_duration = read_duration("lease_duration_ns", message.lease_duration_ns()),
-        .group_time = GroupTime(read_integer("group_time_us", message.group_time_us(), 0, kMaxTime / 1us)),
-        .switchover_id = message.switchover_id(),
-        .suspects_media_fault = message.suspects_media_fault()};
+    const std::int64_t health = read_integer("health", message.health(), 0, kHealthy);
+    RelayState state{.incarnation = Incarnation{message.incarnation()},
+                     .health = health >= kPartialMedia ? Health::healthy : static_cast<Health>(health),
+                     .is_leaving = message.is_leaving(),
+                     .delivery = read_delivery(message),
+                     .lease_duration = read_duration("lease_duration_ns", message.lease_duration_ns()),
+                     .group_time = GroupTime(read_integer("group_time_us", message.group_time_us(), 0, kMaxTime / 1us)),
+                     .switchover_id = message.switchover_id(),
+                     .suspects_media_fault = message.suspects_media_fault()};
     if (message.has_view()) state.view = read_view(message.view());
     read_integer("media_mac size", std::ssize(message.media_mac()), sizeof(MacAddress), sizeof(MacAddress));
     message.media_mac().copy(reinterpret_cast<char*>(state.media_mac.data()), state.media_mac.size());
@@ -124,6 +171,10 @@ class HeartbeatReader : public ProtoReader {
     for (int index = 0; index < std::min<int>(message.media_reply_ages_ns_size(), kMediaPathCount); ++index) {
       state.media_reply_ages.at(index) =
           read_duration("media_reply_ages_ns", message.media_reply_ages_ns(index), kMaxTime);
+    }
+    if (!message.has_scores()) {
+      state.media_reply_ages[kLinkPath] = std::ranges::min(state.media_reply_ages);
+      state.delivery = infer_delivery(state, health);
     }
     return state;
   }

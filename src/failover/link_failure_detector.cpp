@@ -21,10 +21,10 @@ void LinkFailureDetector::record_link(const MediaPath& link, TimePoint now, Runn
   if (!suspicion_time_ && link.unanswered_duration >= kSuspicionThreshold) suspicion_time_ = now;
 }
 
-void LinkFailureDetector::record_standby_reply(TimePoint reply_time) {
-  if (suspicion_time_ && reply_time > *suspicion_time_ && !silence_at_standby_reply_) {
-    silence_at_standby_reply_ = link_.unanswered_duration;
-  }
+bool LinkFailureDetector::record_standby_reply(TimePoint reply_time) {
+  if (!suspicion_time_ || reply_time <= *suspicion_time_) return false;
+  silence_at_standby_reply_ = silence_at_standby_reply_.value_or(link_.unanswered_duration);
+  return true;
 }
 
 bool LinkFailureDetector::has_failed(Duration lease_duration, RunningTime running_time) const {

@@ -1,23 +1,18 @@
 #pragma once
 
+#include "failover/delivery.hpp"
 #include "failover/stall_history.hpp"
 
 namespace pomona::failover {
-
-// This relay's exchanges over one path of the media network.
-struct MediaPath {
-  // Without the relay's own stalls.
-  Duration unanswered_duration{};
-  TimePoint reply_time = TimePoint::min();
-};
 
 // Decides whether the active's media link has failed: it is silent, and has stayed so while a standby's link worked. A
 // silence that the standbys share is the network's, or that of all other hosts. See journal/delivery-score.md.
 class LinkFailureDetector {
  public:
   void record_link(const MediaPath& link, TimePoint now, RunningTime running_time);
-  // A standby has had a round trip on its media link at `reply_time` or later.
-  void record_standby_reply(TimePoint reply_time);
+  // A standby has had a round trip on its media link at `reply_time` or later. Returns whether that was during the
+  // silence.
+  bool record_standby_reply(TimePoint reply_time);
 
   // Returns whether the link has been silent for long enough to ask the standbys.
   bool is_suspect() const { return suspicion_time_.has_value(); }

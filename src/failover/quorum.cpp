@@ -8,12 +8,12 @@ namespace {
 // Returns whether `relay` could forward the media that the active forwards.
 bool can_forward_media(const GroupState& state, const VoterLink& relay) {
   const auto is_self = [&](const VoterLink& link) { return link.address.id == state.get_own_id(); };
-  const auto get_engine_count = [&](const VoterLink& link) {
-    return is_self(link) ? state.reachable_engine_count : link.get_relay_state().reachable_engine_count;
+  const auto get_delivery = [&](const VoterLink& link) {
+    return is_self(link) ? state.delivery : link.get_relay_state().delivery;
   };
   const VoterLink* active = state.view ? state.find_link(to_voter_id(state.view->active.relay)) : nullptr;
-  return (is_self(relay) ? state.health : relay.get_relay_state().health) > Health::partial_media &&
-         (!state.is_reachable(active) || get_engine_count(relay) >= get_engine_count(*active));
+  return (is_self(relay) ? state.health : relay.get_relay_state().health) == Health::healthy &&
+         (!state.is_reachable(active) || can_replace_active(get_delivery(relay), get_delivery(*active)));
 }
 
 // Returns whether some relay gets a lease, and can commit and forward, if only the voters that satisfy `remains` go on.

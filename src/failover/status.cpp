@@ -2,11 +2,6 @@
 
 namespace pomona::failover {
 
-std::string_view to_string(Health health) {
-  return std::array{"stalled", "no_media", "partial_media", "lossy_media", "lossy_control", "healthy"}.at(
-      to_underlying(health));
-}
-
 std::string_view to_string(VoterStage stage) {
   return std::array{"unreachable", "disk_failed", "joining", "voting"}.at(to_underlying(stage));
 }

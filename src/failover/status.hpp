@@ -8,29 +8,9 @@
 #include <vector>
 
 #include "failover/assignment.hpp"
+#include "failover/delivery.hpp"
 
 namespace pomona::failover {
-
-// Ordered: a greater value is healthier.
-enum class Health : std::uint8_t {
-  stalled,        // a worker or the control thread makes no progress
-  no_media,       // the media link is down
-  partial_media,  // the media link is up, but the gateway or all engines are silent
-  lossy_media,    // the media network keeps losing probes of most engines
-  lossy_control,  // the control network loses requests to every other voter
-  healthy,
-};
-
-std::string_view to_string(Health health);
-
-// With a smaller ratio between the losses of two relays, the cause may be one that they share.
-inline constexpr std::uint32_t kMinLossRatio = 4;
-
-// The results of one relay's probes.
-struct MediaStatus {
-  std::uint32_t loss_permille = 0;
-  std::uint32_t reachable_engine_count = 0;
-};
 
 struct PeerStatus {
   // The incarnation is 0 if the peer has never answered.
@@ -39,7 +19,7 @@ struct PeerStatus {
   bool is_reachable = false;
   Health health = Health::healthy;
   Duration round_trip{};
-  MediaStatus media;
+  Delivery delivery;
 };
 
 enum class VoterStage : std::uint8_t {
@@ -80,13 +60,15 @@ struct Counters {
   std::uint64_t eviction_count = 0;
   std::uint64_t vote_write_failure_count = 0;
   std::uint64_t invalid_heartbeat_count = 0;
+  // Those that this relay has begun by its own decision.
+  std::uint64_t handover_count = 0;
 };
 
 struct Status {
   Role role = Role::joining;
   std::optional<View> view;
   Health health = Health::healthy;
-  MediaStatus media;
+  Delivery delivery;
   bool has_lease = false;
   // With its adaptation to stalls, and without the round trip.
   Duration lease_duration{};

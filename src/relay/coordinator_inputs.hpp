@@ -24,8 +24,7 @@ class HealthMonitor {
     using failover::Health;
     const bool is_control_stalled = control_detector_.check_stalled(control_progress_time, now);
     const bool is_worker_stalled = worker_detector_.check_stalled(dataplane.get_progress_time(), now);
-    const Health path_health = dataplane.get_media_paths().is_lossy ? Health::lossy_media : Health::healthy;
-    const Health media_health = dataplane.is_media_link_up() ? path_health : Health::no_media;
+    const Health media_health = dataplane.is_media_link_up() ? Health::healthy : Health::no_media;
     return {is_control_stalled || is_worker_stalled ? Health::stalled : media_health, is_control_stalled,
             is_worker_stalled};
   }

@@ -5,6 +5,33 @@ namespace pomona::relay {
 using failover::Network;
 using failover::Notice;
 
+namespace {
+
+failover::MediaMeasurement read_media_paths(const dataplane::MediaPaths& paths, TimePoint now) {
+  // The engine counts change only when the control thread has probes sent, which the engines then answer.
+  constexpr Duration kMaxEngineCountAge = 15ms;
+  const auto read_path = [](const dataplane::PathMonitor& path) {
+    return failover::MediaPath{path.get_unanswered_duration(), path.get_reply_time()};
+  };
+  const auto to_fraction = [total = std::max<double>(paths.leg_count, 1)](int leg_count) {
+    return std::clamp(leg_count / total, 0.0, 1.0);
+  };
+  const bool has_recent_reply = paths.engines.get_reply_time() > now - kMaxEngineCountAge;
+  return {.check_time = paths.check_time.load(),
+          .paths = {read_path(paths.engines), read_path(paths.gateway), read_path(paths.link)},
+          .is_gateway_silent = paths.is_gateway_silent,
+          .is_gateway_confirmed = paths.is_gateway_confirmed,
+          .loss = {paths.recent_loss, paths.average_loss},
+          .reachable_engine_count = paths.reachable_engine_count,
+          .responsive_engine_count = paths.responsive_engine_count,
+          .confirmed_engine_count = has_recent_reply ? paths.confirmed_engine_count.load() : 0,
+          .probed_leg_fraction = to_fraction(paths.probed_leg_count),
+          .silent_leg_fraction = to_fraction(paths.silent_leg_count),
+          .unconfirmed_leg_fraction = to_fraction(paths.unconfirmed_leg_count)};
+}
+
+}  // namespace
+
 HeartbeatCore::HeartbeatCore(const failover::Config& config, Duration stall_timeout, dataplane::Dataplane& dataplane,
                              std::function<TimePoint()> read_clock, Host& host)
     : dataplane_(dataplane),
@@ -46,14 +73,8 @@ TimePoint HeartbeatCore::run_iteration() {
 }
 
 void HeartbeatCore::update_health(TimePoint now) {
-  const auto& [engines, gateway, link, is_lossy, loss_fraction, has_recent_loss, reachable_engine_count] =
-      dataplane_.get_media_paths();
-  coordinator_.set_media_loss(loss_fraction, has_recent_loss);
   coordinator_.set_carrier(dataplane_.has_carrier());
-  coordinator_.set_reachable_engine_count(reachable_engine_count);
-  coordinator_.set_media_paths({{{engines.get_unanswered_duration(), engines.get_reply_time()},
-                                 {gateway.get_unanswered_duration(), gateway.get_reply_time()},
-                                 {link.get_unanswered_duration(), link.get_reply_time()}}});
+  coordinator_.set_media_measurement(read_media_paths(dataplane_.get_media_paths(), now));
   const auto [health, is_control_stalled, is_worker_stalled] =
       health_monitor_.check_health(host_.get_control_progress_time(), dataplane_, now);
   if (std::exchange(health_, health) == health) return;

@@ -55,11 +55,13 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
     list.add_gauge("pomona_role", "1 for the role of this relay", status.role == role,
                    {{"role", std::string(to_string(role))}});
   }
-  for (const Health health : {Health::stalled, Health::no_media, Health::partial_media, Health::lossy_media,
-                              Health::lossy_control, Health::healthy}) {
+  for (const Health health : {Health::stalled, Health::no_media, Health::healthy}) {
     list.add_gauge("pomona_health", "1 for the health of this relay", status.health == health,
                    {{"health", std::string(to_string(health))}});
   }
+  list.add_gauge("pomona_delivery_score", "Share of the traffic that this relay could deliver", status.delivery.score);
+  list.add_gauge("pomona_probe_loss_ratio", "Round-trip loss to the engines", status.delivery.loss);
+  list.add_gauge("pomona_reachable_engines", "Engines that answer this relay", status.delivery.reachable_engine_count);
   const failover::View view = status.view.value_or(failover::View{});
   list.add_gauge("pomona_epoch", "Epoch of the view", to_underlying(view.epoch));
   list.add_gauge("pomona_standbys", "Standbys that the view lists", view.standbys.size());
@@ -77,6 +79,7 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
     list.add_gauge("pomona_peer_round_trip_seconds", "Heartbeat round trip", to_seconds(peer.round_trip), labels);
   }
   const failover::Counters& counters = status.counters;
+  list.add_counter("pomona_handovers_total", "Handovers that this relay has decided on", counters.handover_count);
   list.add_counter("pomona_evictions_total", "Standbys evicted by this relay", counters.eviction_count);
   list.add_counter("pomona_vote_write_failures_total", "Failed writes of the vote file",
                    counters.vote_write_failure_count);
@@ -148,6 +151,8 @@ void add_engine_metrics(MetricList& list, const control::EngineStatus& engine) {
   const Labels labels{{"engine", engine.name}};
   list.add_gauge("pomona_engine_up", "1 if the engine processes media", engine.is_up, labels);
   list.add_gauge("pomona_engine_draining", "1 if the engine is being emptied", engine.is_draining, labels);
+  list.add_gauge("pomona_engine_lossy", "1 if the engine is avoided for its loss", engine.is_lossy, labels);
+  list.add_gauge("pomona_engine_probe_loss_ratio", "Round-trip loss from the active", engine.probe_loss, labels);
   list.add_gauge("pomona_engine_capacity", "Cost units for all groups", engine.capacity, labels);
   list.add_gauge("pomona_engine_quota", "Cost units granted to this group", engine.quota, labels);
   list.add_gauge("pomona_engine_load", "Cost units used by this group", engine.load, labels);

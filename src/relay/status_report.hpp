@@ -23,7 +23,7 @@ inline bool has_media_outage(const failover::Status& status, const control::Stat
 // Returns what this relay, `self`, knows about `relay`, which may be `self` too. It is unreachable if it is unknown.
 inline failover::PeerStatus get_relay_status(const failover::Status& status, failover::Member self,
                                              failover::Member relay) {
-  if (relay == self) return {self, true, status.health, {}, status.media};
+  if (relay == self) return {self, true, status.health, {}, status.delivery};
   const auto peer = std::ranges::find(status.peers, relay, &failover::PeerStatus::member);
   return peer != status.peers.end() ? *peer : failover::PeerStatus{};
 }
@@ -33,11 +33,8 @@ inline bool is_standby_healthy(const failover::Status& status, failover::Member 
   using failover::Health;
   const failover::PeerStatus candidate = get_relay_status(status, self, standby);
   const failover::PeerStatus active = get_relay_status(status, self, status.view.value_or(failover::View{}).active);
-  if (status.is_waiting_for_voters || !candidate.is_reachable) return false;
-  if (!active.is_reachable) return candidate.health > Health::lossy_media;
-  const bool is_loss_shared = active.media.loss_permille >= candidate.media.loss_permille / failover::kMinLossRatio;
-  return candidate.health >= (is_loss_shared ? Health::lossy_media : Health::lossy_control) &&
-         candidate.media.reachable_engine_count >= active.media.reachable_engine_count;
+  return !status.is_waiting_for_voters && candidate.is_reachable && candidate.health == Health::healthy &&
+         (!active.is_reachable || can_replace_active(candidate.delivery, active.delivery));
 }
 
 // Returns the response to a switchover to `successor`, or to any standby, that has ended in `status`.

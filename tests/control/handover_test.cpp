@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "relay/status_report.hpp"
 #include "tests/control/cluster_fixture.hpp"
 
@@ -13,7 +11,8 @@ class HandoverTest : public ClusterTest {
   void SetUp() override {
     ClusterTest::SetUp();
     start_call(border.describe_call(1));
-    scheduler.advance_time(100ms);
+    // The standbys confirm an engine once it has answered for 300 ms.
+    scheduler.advance_time(400ms);
     active = cluster.get_active_host();
   }
 
@@ -99,7 +98,7 @@ class SilentGatewayTest : public HandoverTest {
 
 TEST_F(SilentGatewayTest, ActiveThatAloneCannotReachTheEnginesHandsOver) {
   scheduler.advance_time(1s);
-  ASSERT_EQ(cluster.get_relay(active).get_failover_status().health, failover::Health::partial_media);
+  ASSERT_LT(cluster.get_relay(active).get_failover_status().delivery.score, 0.5);
   for (const std::size_t index : {0, 1}) {
     faults.cut_link({Plane::media, active, environment.topology.get_engine_host(index)}, 60s);
   }
@@ -121,13 +120,26 @@ TEST_F(SilentGatewayTest, ActiveStaysWhileNoRelayReachesTheEngines) {
   }
 }
 
-// Only the paths to the engines and the gateway decide a handover.
-TEST_F(HandoverTest, KnownIssueActiveThatAloneCannotReachTheSbcsStays) {
+TEST_F(HandoverTest, ActiveThatAloneCannotReachTheSbcsHandsOver) {
   const HostIndex border_host = environment.topology.get_border_host(0);
-  faults.cut_link({Plane::media, active, border_host}, 3s);
-  faults.cut_link({Plane::media, border_host, active}, 3s);
-  scheduler.advance_time(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
+  faults.cut_link({Plane::media, active, border_host}, 10s);
+  faults.cut_link({Plane::media, border_host, active}, 10s);
+  scheduler.advance_time(250ms);
+  const HostIndex successor = cluster.get_active_host();
+  EXPECT_NE(successor, active);
+  scheduler.advance_time(12s);
+  EXPECT_EQ(cluster.get_active_host(), successor);
+}
+
+TEST_F(HandoverTest, ActiveStaysWhileNoRelayReachesTheSbcs) {
+  const HostIndex border_host = environment.topology.get_border_host(0);
+  for (const Duration duration : {120ms, 170ms, 230ms, 1000ms}) {
+    // The active's path is the last to return.
+    faults.isolate_host(border_host, Plane::media, duration);
+    faults.cut_link({Plane::media, active, border_host}, duration + 100ms);
+    scheduler.advance_time(duration + 1s);
+    ASSERT_EQ(cluster.get_active_host(), active) << to_milliseconds(duration);
+  }
 }
 
 TEST_F(HandoverTest, CallsSurviveAnOutageOfThePathToTheirSbc) {

@@ -1,6 +1,4 @@
 // Media links that lose a share of their packets, or flap.
-#include <gtest/gtest-spi.h>
-
 #include "relay/status_report.hpp"
 #include "tests/control/cluster_fixture.hpp"
 
@@ -59,7 +57,7 @@ class LossyLinkTest : public ClusterTest {
 
 TEST_F(LossyLinkTest, LossyActiveHandsOver) {
   set_loss(active, 0.1);
-  scheduler.advance_time(1500ms);
+  scheduler.advance_time(800ms);
   const HostIndex successor = cluster.get_active_host();
   EXPECT_NE(successor, active);
   scheduler.advance_time(12s);
@@ -74,10 +72,8 @@ TEST_F(LossyLinkTest, FlappingActiveHandsOver) {
 
 TEST_F(LossyLinkTest, ActiveStaysIfItsLossEndsBeforeTheSwitchoverIsDue) {
   set_loss(active, 0.3);
-  const auto is_lossy = [&] {
-    return cluster.get_relay(active).get_failover_status().health == failover::Health::lossy_media;
-  };
-  ASSERT_TRUE(scheduler.wait_until(is_lossy, 1s));
+  scheduler.advance_time(40ms);
+  ASSERT_GT(cluster.get_relay(active).get_failover_status().delivery.loss, 0.02);
   set_loss(active, 0);
   scheduler.advance_time(3s);
   EXPECT_EQ(cluster.get_active_host(), active);
@@ -201,7 +197,7 @@ TEST_F(LossyLinkTest, ActiveThatReachesOnlySomeEnginesHandsOver) {
 }
 
 TEST_F(LossyLinkTest, ActiveThatMissesAnEngineStaysWhileEveryCallHasOne) {
-  // No relay detects this fault, so a switchover would silence every call.
+  // A switchover would silence every call.
   for (const HostIndex standby : cluster.list_standby_hosts()) {
     faults.cut_link({Plane::media, standby, environment.topology.get_border_host(0)}, 60s);
   }
@@ -233,12 +229,13 @@ TEST_F(LossyLinkTest, ActiveThatMissesAnEngineKeepsTheDeadlineOfAnEngineCrash) {
   EXPECT_LE(environment.checker.get_longest_silence(), kPtime + 1ms);
 }
 
-TEST_F(LossyLinkTest, KnownIssueActiveThatReachesOnlyADrainingEngineStays) {
+TEST_F(LossyLinkTest, ActiveThatReachesOnlyADrainingEngineHandsOver) {
   cut_engine_paths(active);
   scheduler.advance_time(2s);
   ASSERT_EQ(execute_request(control::SetEngineDraining{"engine-0"}).outcome, Outcome::ok);
-  scheduler.advance_time(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_engine_calls(), 0U), "count_engine_calls");
+  scheduler.advance_time(1s);
+  EXPECT_NE(cluster.get_active_host(), active);
+  EXPECT_EQ(count_engine_calls(), 0U);
 }
 
 TEST_F(LossyLinkTest, ActiveStaysIfNoStandbyReachesMoreEngines) {
@@ -346,7 +343,7 @@ TEST_F(LossyLinkTest, ShortOutageAfterASharedLossDrainsNoEngine) {
 
 TEST_F(LossyLinkTest, SlightLossMovesNothing) {
   for (const HostIndex host : {active, engine_host}) {
-    set_loss(host, 0.01);
+    set_loss(host, 0.002);
     scheduler.advance_time(7s);
     set_loss(host, 0);
   }
@@ -354,17 +351,36 @@ TEST_F(LossyLinkTest, SlightLossMovesNothing) {
   EXPECT_EQ(get_status().counters.repinned_call_count, 0U);
 }
 
-// A probe crosses the link twice, so its loss stays below the threshold of 5%. An echo crosses it four times.
-TEST_F(LossyLinkTest, KnownIssueActiveWithLossBelowTheThresholdStays) {
+TEST_F(LossyLinkTest, ActiveWithOnePercentOfLossHandsOver) {
   set_loss(active, 0.01);
   scheduler.advance_time(7s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_active_host(), active), "active");
+  EXPECT_NE(cluster.get_active_host(), active);
 }
 
-TEST_F(LossyLinkTest, KnownIssueEngineWithLossBelowTheThresholdKeepsItsCalls) {
+TEST_F(LossyLinkTest, EngineWithOnePercentOfLossIsDrained) {
   set_loss(engine_host, 0.01);
   scheduler.advance_time(7s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_engine_calls(), 0U), "count_engine_calls");
+  EXPECT_EQ(count_engine_calls(), 0U);
+  const std::vector<control::EngineStatus> engines = get_status().engines;
+  for (const control::EngineStatus& engine : engines) EXPECT_EQ(engine.is_lossy, engine.name == "engine-0");
+}
+
+TEST_F(LossyLinkTest, SlightLossOnTheWholeNetworkMovesNothing) {
+  for (const double fraction : {0.003, 0.01, 0.03}) {
+    set_loss(Network::kAnyHost, fraction);
+    scheduler.advance_time(15s);
+    ASSERT_EQ(cluster.get_active_host(), active) << fraction;
+  }
+  EXPECT_EQ(get_status().counters.repinned_call_count, 0U);
+}
+
+// Replies that overtake others count as losses, and only frequent probes show them.
+TEST_F(LossyLinkTest, ReorderingAtAllEnginesMovesNothing) {
+  for (const std::size_t index : {0, 1, 2, 3}) {
+    environment.network.impairments[environment.topology.get_engine_host(index)] = {.reordering = 0.1};
+  }
+  scheduler.advance_time(15s);
+  EXPECT_EQ(cluster.get_relay(active).get_failover_status().counters.handover_count, 0U);
 }
 
 }  // namespace

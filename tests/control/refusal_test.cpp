@@ -268,8 +268,7 @@ class RefusedDrainTest : public RefusalTest {
 };
 
 TEST_F(RefusedDrainTest, LossyEngineKeepsACallThatTheOthersRefuse) {
-  engines[0]->loss.fraction = 0.2;
-  engines[0]->loss.is_lossy = engines[0]->loss.is_ongoing = true;
+  engines[0]->loss = {0.4, 0.4};
   expect_stable_pin_on_first_engine();
 }
 

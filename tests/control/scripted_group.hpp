@@ -70,7 +70,7 @@ struct ScriptedEngine {
   // While false, its media thread leaves the control thread's commands queued.
   bool applies_commands = true;
   bool consumes_media = true;
-  dataplane::ProbeReply::Loss loss;
+  ProbeLoss loss;
   bool answers_probes = true;
   // What it answers to a call that records. No answer comes while `is_deciding`.
   std::optional<std::string> recording_error;

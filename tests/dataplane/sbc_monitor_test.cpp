@@ -149,18 +149,46 @@ TEST_F(SbcMonitorTest, IgnoresAReplyThatAnswersNoProbe) {
 TEST_F(SbcMonitorTest, OneProbeServesAllWorkersAndProbesEndWithTheLastLeg) {
   for (leg.slot = LegSlot{0}; leg.slot < LegSlot{8}; leg.slot = LegSlot{to_underlying(leg.slot) + 1})
     submit_command(leg);
-  submit_command(make_leg(8));
   run_sbc(1s, true);
   const std::size_t initial_count = sent.echoes.size();
-  run_sbc(18s, true);
-  EXPECT_EQ(sent.echoes.size() - initial_count, 4U);
+  run_sbc(1s, true);
+  const std::size_t probe_count = sent.echoes.size() - initial_count;
+  EXPECT_NEAR(probe_count, 20, 2);
   for (const SentEcho& probe : sent.echoes) {
     EXPECT_EQ(probe.header.source, kRelay.address);
     EXPECT_EQ(probe.header.destination, kRoutedAddress);
   }
   submit_command(ClearAll{});
   run_sbc(20s, true);
-  EXPECT_EQ(sent.echoes.size() - initial_count, 4U);
+  EXPECT_LE(sent.echoes.size() - initial_count, probe_count + 1);
+}
+
+TEST_F(SbcMonitorTest, SbcThatHasNeverAnsweredGetsFewProbesAndIsNotSilent) {
+  submit_command(leg);
+  run_sbc(9s, false);
+  EXPECT_EQ(sent.echoes.size(), 3U);
+  EXPECT_EQ(dataplane.get_media_paths().probed_leg_count, 0);
+  EXPECT_EQ(dataplane.get_media_paths().unconfirmed_leg_count, 0);
+}
+
+TEST_F(SbcMonitorTest, DistantSbcIsUnconfirmedBeforeAndAfterItIsSilent) {
+  const MediaPaths& paths = dataplane.get_media_paths();
+  const auto get_leg_counts = [&] {
+    return std::pair(paths.unconfirmed_leg_count.load(), paths.silent_leg_count.load());
+  };
+  submit_command(leg);
+  run_sbc(2s, true, 200ms);
+  EXPECT_EQ(paths.probed_leg_count, 1);
+  EXPECT_EQ(get_leg_counts(), std::pair(0, 0));
+  for (int count = 0; count < 25 && get_leg_counts().first == 0; ++count) run_sbc(5ms, false, 200ms);
+  run_sbc(30ms, false, 200ms);
+  EXPECT_EQ(get_leg_counts(), std::pair(1, 0));
+  run_sbc(500ms, false, 200ms);
+  EXPECT_EQ(get_leg_counts(), std::pair(1, 1));
+  run_sbc(200ms, true, 200ms);
+  EXPECT_EQ(get_leg_counts(), std::pair(1, 0));
+  run_sbc(300ms, true, 200ms);
+  EXPECT_EQ(get_leg_counts(), std::pair(0, 0));
 }
 
 }  // namespace

@@ -300,7 +300,7 @@ TEST_F(GroupTest, CancelledSwitchoverForEnginesIsRepeatedOnlyAfterTenSeconds) {
   is_appending = false;
   advance_time(10ms);
   get_relay(2).control_thread.paused_until = get_time() + 2s;
-  get_coordinator(2).set_reachable_engine_count(1);
+  get_coordinator(2).set_media_measurement({.reachable_engine_count = 1, .confirmed_engine_count = 1});
   ASSERT_LT(wait_for_attempt(), 600ms);
   advance_time(kSwitchoverTimeout + 10ms);
   ASSERT_EQ(wait_for_attempt(), Duration::max());

@@ -102,11 +102,10 @@ TEST_F(DetectorTest, ActiveWithALossyControlLinkSwitchesOverIfItCanStillCommit) 
   EXPECT_EQ(chosen_view.cause, EpochCause::switchover);
 }
 
-// The estimate of the loss keeps the active lossy_media for seconds.
+// The average of the loss lasts for seconds.
 TEST_F(DetectorTest, MediaLossDelaysAnEvictionOnlyWhileItLasts) {
   const auto measure_eviction = [&](bool is_loss_recent) {
-    get_coordinator(0).set_health(Health::lossy_media);
-    get_coordinator(0).set_media_loss(0.1, is_loss_recent);
+    get_coordinator(0).set_media_measurement({.loss = {is_loss_recent ? 0.1 : 0, 0.1}});
     advance_time(10ms);
     const std::size_t standby_count = chosen_view.standbys.size();
     pause_relay(static_cast<int>(standby_count), 1s);
@@ -118,11 +117,11 @@ TEST_F(DetectorTest, MediaLossDelaysAnEvictionOnlyWhileItLasts) {
 }
 
 TEST_F(DetectorTest, EndedMediaLossDoesNotHideALossyControlLink) {
-  get_coordinator(0).set_health(Health::lossy_media);
+  get_coordinator(0).set_media_measurement({.loss = {0, 0.1}});
   for (int index = 1; index < get_node_count(); ++index) {
     links[0][index].loss = links[index][0].loss = 0.5;
   }
-  advance_time(1s);
+  wait_until([&] { return get_coordinator(0).get_status().delivery.score < 0.7; });
   pause_relay(1, 1s);
   EXPECT_GT(wait_until([&] { return chosen_view.standbys.size() < 2; }), 100ms);
 }
@@ -139,26 +138,6 @@ TEST_F(DetectorTest, StandbyThatKeepsStallingBrieflyIsEvictedOnlyOnce) {
     advance_time(300ms);
   }
   EXPECT_EQ(get_coordinator(0).get_status().counters.eviction_count, 1U);
-}
-
-TEST_F(DetectorTest, ActiveHandsOverOnlyOnceAStandbyReachesWhatItCannot) {
-  for (std::size_t path = 0; path < kLinkPathIndex; ++path) {
-    const View view = chosen_view;
-    const auto set_path = [&](Member member, Duration unanswered_duration) {
-      const int index = to_underlying(member.relay);
-      std::array<MediaPath, kMediaPathCount> paths;
-      paths.at(path) = {unanswered_duration, get_local_time(index) - unanswered_duration};
-      get_coordinator(index).set_media_paths(paths);
-    };
-    for (const Member standby : view.standbys) set_path(standby, 0ms);
-    set_path(view.active, 40ms);
-    advance_time(300ms);
-    ASSERT_EQ(chosen_view, view);
-    for (const Member standby : view.standbys) set_path(standby, 0ms);
-    EXPECT_LT(wait_until([&] { return chosen_view.active != view.active; }), 20ms);
-    EXPECT_LT(measure_outage(), 2ms);
-    EXPECT_EQ(to_underlying(chosen_view.epoch), to_underlying(view.epoch) + 1);
-  }
 }
 
 TEST_F(DetectorTest, ActiveMayResumeLastAfterAStallOfAllRelays) {

@@ -163,11 +163,11 @@ TEST_F(GroupTest, SurvivingAFailureNeedsARelayThatCanForward) {
 }
 
 TEST_F(GroupTest, SurvivingAFailureNeedsARelayThatReachesAsManyEnginesAsTheActive) {
-  for (const int index : {0, 1}) get_coordinator(index).set_reachable_engine_count(3);
-  get_coordinator(2).set_reachable_engine_count(1);
+  for (const int index : {0, 1}) get_coordinator(index).set_media_measurement({.reachable_engine_count = 3});
+  get_coordinator(2).set_media_measurement({.reachable_engine_count = 1});
   advance_time(100ms);
   EXPECT_THAT(get_coordinator(0).get_status().quorum.list_survived_failures(), testing::Each(Pair(testing::_, true)));
-  get_coordinator(1).set_reachable_engine_count(1);
+  get_coordinator(1).set_media_measurement({.reachable_engine_count = 1});
   advance_time(100ms);
   for (const int index : {0, 1}) {
     EXPECT_THAT(get_coordinator(index).get_status().quorum.list_survived_failures(),

@@ -57,6 +57,29 @@ TEST_F(Release02Test, ReplyWaivesEveryChallenge) {
   EXPECT_EQ(message.reply().waived_generation(), INT64_MAX);
 }
 
+// Release 0.2.0 sends the same fields, apart from the scores and the third reply age.
+TEST(Release02Delivery, IsInferredFromTheHealthOfAHeartbeatWithoutScores) {
+  const HeartbeatCodec codec{"secret"};
+  const RelayState relay{.incarnation = Incarnation{1},
+                         .delivery = {.score = 0.9, .loss = 0.1, .reachable_engine_count = 2}};
+  const std::string datagram = codec.encode_heartbeat({.relay = relay});
+  proto::Heartbeat message;
+  ASSERT_TRUE(message.ParseFromString(datagram.substr(0, datagram.size() - 8)));
+  EXPECT_EQ(message.relay().health(), 3U);
+  message.mutable_relay()->clear_scores();
+  message.mutable_relay()->mutable_media_reply_ages_ns()->RemoveLast();
+  const auto decode_state = [&](std::uint32_t health) {
+    message.mutable_relay()->set_health(health);
+    return codec.decode_heartbeat(to_bytes(codec.append_tag(message.SerializeAsString()))).value().relay.value();
+  };
+  EXPECT_EQ(decode_state(3).health, Health::healthy);
+  EXPECT_EQ(decode_state(3).delivery.score, 0.9);
+  EXPECT_EQ(decode_state(3).delivery.confirmed_engine_count, 2U);
+  EXPECT_EQ(decode_state(3).media_reply_ages[kLinkPath], 0ms);
+  EXPECT_LT(decode_state(2).delivery.score, 0.5);
+  EXPECT_EQ(decode_state(1).health, Health::no_media);
+}
+
 TEST(FeatureLevel, VotersChangeOnlyOnceItHasRisen) {
   SimulatedGroup group(1);
   group.edit_config = [](Config& config) { config.feature_level = FeatureLevel::release_0_2; };

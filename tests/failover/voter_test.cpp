@@ -134,8 +134,10 @@ TEST(HeartbeatCodec, LargestHeartbeatFitsInOneFrameAndLargestVoteInOneSector) {
   constexpr std::uint64_t kCount = 1 << 24;
   const Ballot ballot{kCount, kCount, Incarnation{1}};
   View view{Epoch{kCount}, kCount, EpochCause::switchover, kSecond, {}, kFeatureLevel};
-  RelayState relay{Incarnation{1}, {}, Health::healthy, true, 1000, 1024, {}, kMaxLeaseDuration, 100'000h, kCount};
+  RelayState relay{Incarnation{1},    {},       Health::healthy, true, {1, 1, 1, 1, 1024, 1024}, {},
+                   kMaxLeaseDuration, 100'000h, kCount};
   relay.media_reply_ages.fill(kAbsenceTimeout);
+  relay.suspects_media_fault = true;
   VoteReply reply{Incarnation{1},    ballot,       ballot, {}, kMaxLeaseDuration, kMaxLeaseDuration, {},
                   DiskState::failed, Epoch{kCount}};
   for (std::size_t index = 0; index < kMaxVoterCount; ++index) {

@@ -95,6 +95,29 @@ tests:
       - {expr: 'count(ALERTS{alertname="PomonaRelayUnhealthy",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
   - interval: 1m
     input_series:
+      - {series: 'pomona_health{group="0",instance="a",health="healthy"}', values: 1x120}
+      - {series: 'pomona_health{group="0",instance="b",health="healthy"}', values: 1x120}
+      - {series: 'pomona_delivery_score{group="0",instance="a"}', values: 0.99x100 0.9x20}
+      - {series: 'pomona_reachable_engines{group="0",instance="a"}', values: 3x120}
+      - {series: 'pomona_reachable_engines{group="0",instance="b"}', values: 3x100 2x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaDeliveryDegraded"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaDeliveryDegraded",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 2]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_handovers_total{group="0",instance="a"}', values: 0x110 1x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaHandover"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaHandover",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_engine_probe_loss_ratio{group="0",instance="a",engine="e"}', values: 0.05x120}
+      - {series: 'pomona_engine_lossy{group="0",instance="a",engine="e"}', values: 0x100 1x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaEngineLossy"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaEngineLossy",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
       - {series: 'pomona_disk_failed{group="0",instance="a"}', values: 0x100 1x20}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="PomonaDiskFailed"})', eval_time: 100m, exp_samples: []}

@@ -20,8 +20,17 @@ TEST(StatusReport, StandbyWithoutMediaOrHeartbeatsIsUnhealthy) {
   EXPECT_TRUE(is_standby_healthy({}, self, self));
   EXPECT_FALSE(is_standby_healthy({.health = Health::no_media}, self, self));
   EXPECT_TRUE(is_standby_healthy({.peers = {{peer, true, Health::healthy}}}, self, peer));
-  EXPECT_FALSE(is_standby_healthy({.peers = {{peer, true, Health::partial_media}}}, self, peer));
+  EXPECT_FALSE(is_standby_healthy({.peers = {{peer, true, Health::no_media}}}, self, peer));
   EXPECT_FALSE(is_standby_healthy({.peers = {{peer, false, Health::healthy}}}, self, peer));
+}
+
+TEST(StatusReport, StandbyIsUnhealthyIfItsScoreIsLowerThanThatOfTheActive) {
+  const failover::Member self{RelayId{0}, Incarnation{1}};
+  const failover::Member peer{RelayId{1}, Incarnation{2}};
+  failover::Status status{.view = failover::View{.active = self}, .peers = {{peer, true, Health::healthy, {}, {0.75}}}};
+  EXPECT_FALSE(is_standby_healthy(status, self, peer));
+  status.delivery.score = 0.75;
+  EXPECT_TRUE(is_standby_healthy(status, self, peer));
 }
 
 TEST(StatusReport, SwitchoverFailsIfAnotherRelayTookOver) {

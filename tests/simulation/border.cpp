@@ -1,5 +1,6 @@
 #include "tests/simulation/border.hpp"
 
+#include "packet/icmp.hpp"
 #include "packet/udp.hpp"
 #include "tests/simulation/bridged_call.hpp"
 
@@ -286,14 +287,20 @@ void Border::receive_frame(const Frame& frame) {
     if (udp->header.source.port == kNgPort) return ng_client_.receive_datagram(to_string_view(udp->payload));
     return environment_.checker.check_border_packet(udp->header.source, udp->header.destination, udp->payload);
   }
-  const Bytes payload = packet::parse_ethernet(frame).value().payload;
+  const auto [ethernet, ether_type, payload] = packet::parse_ethernet(frame).value();
+  const auto ipv4 = packet::parse_ipv4(payload);
+  if (ipv4 && packet::parse_echo(*ipv4)) {
+    const Frame reply = packet::build_echo_reply(ethernet, *ipv4, get_host_mac(host_));
+    if (!reply.empty() && ipv4->header.destination == get_host_address(host_)) environment_.send_frame(host_, reply);
+    return;
+  }
   // Only ng replies are long enough.
-  if (const auto ipv4 = packet::parse_ipv4(payload); ipv4 && ipv4->header.is_fragment()) {
+  if (ipv4 && ipv4->header.is_fragment()) {
     if (const auto reply = fragments_.add_fragment(*ipv4, scheduler_.get_time())) ng_client_.receive_datagram(*reply);
     return;
   }
   const auto arp = packet::parse_arp(payload);
-  check_promise(arp.has_value(), "protocol: a border received a frame that is neither valid UDP nor ARP");
+  check_promise(arp.has_value(), "protocol: a border received a frame that is not valid UDP, ARP or an ICMP echo");
   if (scheduler_.get_time() < announcements_dropped_until) return;
   const packet::ArpMessage& message = arp->message;
   if (environment_.topology.get_endpoint_space(group_).contains(message.sender_address)) {

@@ -78,8 +78,14 @@ def test_group_is_upgraded_host_by_host_under_load(tmp_path: Path, previous_lab:
     wait_until(lambda: len(list(voter_state_directory.glob("*/*.journal-copy"))) == len(VOTER_NAMES),
                "every voter has a journal")
 
-    assert lab.wait(60) == 0
+    exit_code = lab.wait(60)
     report = json.loads(report_path.read_text())
+    # The previous lab counts an ICMP echo request as signaling, and does not answer it. So each worker of an upgraded
+    # relay process sends one to each of the 2 SBCs every 4 s, which makes at most 12 rounds in this schedule.
+    worker_count = tomllib.loads((tmp_path / "relay-0.toml").read_text())["media"]["workers"]
+    probe_count = report["violations"].pop("signaling_messages")
+    assert probe_count <= 12 * 2 * worker_count
+    assert not any(report["violations"].values()) and report["load"]["generated"] and exit_code == min(probe_count, 1)
     assert report["setups"]["refused"] == 0 and report["faults"][-1]["affected_streams"] > 0
     for path in (tmp_path / "logs").glob("relay-*"):
         assert re.search("event=config_warning .*etcd: ignored", path.read_text()), path

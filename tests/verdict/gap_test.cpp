@@ -492,6 +492,22 @@ TEST_F(GapCheck, BoundsEachGapUnderImpairLessTheInjectedLoss) {
   EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 2});
 }
 
+TEST_F(GapCheck, ExcusesInjectedLossOnlyUntilTheEvacuationDeadline) {
+  establish_call();
+  apply_fault(FaultAction::impair, get_relay(), 50ms);
+  log.faults.back().fault.max_evacuation_ms = 250;
+  const auto inject_loss = [&](FakePacket& packet) {
+    drop_packet(packet);
+    log_impairment(packet, ImpairmentEffect::dropped);
+  };
+  advance_time(200ms, inject_loss);
+  advance_time(200ms);
+  EXPECT_EQ(count_violations(), Violations{});
+  advance_time(20ms, inject_loss);
+  advance_time(200ms);
+  EXPECT_EQ(count_violations(), Violations{.recovery_deadline_misses = 1});
+}
+
 TEST_F(GapCheck, MeasuresTheGapByTimestampAndReportsTheSteps) {
   FakeCall& call = establish_call();
   apply_fault(FaultAction::kill, get_relay(), 150ms);

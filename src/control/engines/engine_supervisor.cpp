@@ -26,10 +26,6 @@ constexpr Duration kDownEngineRetention = 10min;
 constexpr Duration kDrainedEngineRetention = 24h;
 // A drain moves few calls per round, so that each has its new session and anchor well within one ptime.
 constexpr std::size_t kDrainBatchSize = 32;
-// Calls leave a lossy engine only if it loses this many times as much as their next one.
-constexpr double kMinLossRatio = 4;
-// An engine stays lossy while its loss decays, and the ratio of two small losses is noise.
-constexpr double kMinDrainLoss = 0.05;
 // An engine has accepted or refused a drained call within this time.
 constexpr Duration kDrainSourceRetention = 10s;
 constexpr int kSlotPrefetchDistance = 2 * kPrefetchDistance;
@@ -46,7 +42,7 @@ const rules::Engine* find_replying_engine(const rules::RuleTable& table, const d
 void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now) {
   if (const rules::Engine* engine = find_replying_engine(state_.get_table(), reply)) {
     health_.record_reply(*engine, reply.consumed_packet_count, now);
-    losses_.at(engine->record.index()) = reply.loss;
+    losses_.record_loss(*engine, reply.loss);
   }
 }
 
@@ -62,6 +58,8 @@ void EngineSupervisor::finish_round(Duration probe_interval, bool may_drain, Tim
     plan_repin(now);
   }
   move_refused_calls(now);
+  losses_.finish_round(state_.get_table().get_engines(), std::bind_front(&EngineSupervisor::is_drain_target, this),
+                       probe_interval, now);
   if (may_drain) drain_engines(now);
 }
 
@@ -109,9 +107,9 @@ void EngineSupervisor::publish_health(bool has_new_failure, TimePoint now) {
   for (const rules::Engine& engine : state_.get_table().get_engines()) {
     if (!engine.is_present()) continue;
     if (engine.record.is_up() || health_.is_recovering(engine)) isolator_.record_engine_progress(engine);
-    links_.set_health(engine, engine.record.is_up() && health_.is_suspect(engine),
-                      health_.is_unstable(engine, now) || isolator_.has_cohort(engine.get_index()) ||
-                          losses_.at(engine.record.index()).is_lossy);
+    links_.set_health(
+        engine, engine.record.is_up() && health_.is_suspect(engine),
+        health_.is_unstable(engine, now) || isolator_.has_cohort(engine.get_index()) || losses_.is_lossy(engine, now));
     has_media_outage_ &= now - health_.get_last_progress_time(engine) >= kMinMediaOutageDuration;
     has_down_engine |= !engine.record.is_up();
     if (has_new_failure || health_.is_recovering(engine)) return_deadline_ = now + config_.admission_timeout;
@@ -310,17 +308,16 @@ void EngineSupervisor::add_engine_errors(std::span<CallRecord> calls, TimePoint 
   for (CallRecord& call : calls) call.engine_error = refusals_.find_reason(*state_.get_table().find_rule(call.id), now);
 }
 
-// A loss that all engines share is that of the relay or the network, which no move avoids.
-bool EngineSupervisor::has_better_link(const rules::Engine& target, const rules::Engine& source) const {
-  return kMinLossRatio * losses_.at(target.record.index()).fraction < losses_.at(source.record.index()).fraction &&
-         target.accepts_calls() && links_.get_responsiveness(target) == Responsiveness::prompt;
+bool EngineSupervisor::is_drain_target(const rules::Engine& engine) const {
+  return engine.accepts_calls() && links_.get_responsiveness(engine) == Responsiveness::prompt;
 }
 
 std::vector<placement::Move> EngineSupervisor::plan_drain(const rules::Engine& source,
                                                           std::span<rules::Rule* const> calls) const {
   const rules::RuleTable& table = state_.get_table();
   const auto is_target = [&](EngineIndex index) {
-    return source.is_emptying() || has_better_link(table.get_engine(index), source);
+    const rules::Engine& target = table.get_engine(index);
+    return source.is_emptying() || (is_drain_target(target) && losses_.compute_advantage(target, source) > 0);
   };
   placement::CapacityPlan plan(table.get_engines());
   std::vector<const rules::Rule*> refused_calls;
@@ -349,11 +346,7 @@ void EngineSupervisor::drain_engines(TimePoint now) {
   for (const rules::Engine& engine : engines) {
     const std::vector<rules::Rule*>& rules = engine.calls.rules;
     if (!engine.record.is_up() || rules.empty()) continue;
-    const auto is_better = [&](const rules::Engine& target) { return has_better_link(target, engine); };
-    const dataplane::ProbeReply::Loss& loss = losses_.at(engine.record.index());
-    const bool has_avoidable_loss =
-        loss.is_lossy && loss.is_ongoing && loss.fraction >= kMinDrainLoss && std::ranges::any_of(engines, is_better);
-    if (!engine.is_emptying() && !has_avoidable_loss) continue;
+    if (!engine.is_emptying() && !losses_.needs_drain(engine)) continue;
     drain_offset_ = (drain_offset_ + kDrainBatchSize) % rules.size();
     const std::size_t batch_size = std::min(kDrainBatchSize, rules.size());
     std::vector<placement::Move> moves =

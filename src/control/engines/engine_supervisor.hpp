@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "control/engines/drain_window.hpp"
+#include "control/engines/engine_losses.hpp"
 #include "control/engines/engine_sessions.hpp"
 #include "control/engines/refusal_history.hpp"
 #include "control/table/token_generator.hpp"
@@ -51,6 +52,7 @@ class EngineSupervisor {
   bool has_media_outage() const { return has_media_outage_; }
   // Returns whether an engine has recently refused the session of a call.
   bool has_refused_calls() const { return !refusals_.is_empty(); }
+  const EngineLosses& get_losses() const { return losses_; }
   bool has_planned_moves() const { return !planned_moves_.empty(); }
   // Returns whether `engine` has calls, and is down because its media is silent.
   bool has_silent_calls(const rules::Engine& engine) const {
@@ -93,8 +95,8 @@ class EngineSupervisor {
   void plan_repin(TimePoint now);
   // Drops the remaining moves, and reports those that were executed.
   void finish_repin();
-  // Returns whether `target` should get the calls of the lossy engine `source`.
-  bool has_better_link(const rules::Engine& target, const rules::Engine& source) const;
+  // Returns whether `engine` could take the calls of a lossy one.
+  bool is_drain_target(const rules::Engine& engine) const;
   // Returns the moves of those `calls` of `source` that fit on an engine which has not refused them.
   std::vector<placement::Move> plan_drain(const rules::Engine& source, std::span<rules::Rule* const> calls) const;
   void drain_engines(TimePoint now);
@@ -111,8 +113,7 @@ class EngineSupervisor {
   placement::HealthMonitor health_;
   placement::CallIsolator isolator_{state_.get_table()};
   RefusalHistory refusals_;
-  // By engine.
-  std::array<dataplane::ProbeReply::Loss, kMaxEngineCount> losses_{};
+  EngineLosses losses_;
   // Until then an engine that is down may be about to return.
   TimePoint return_deadline_ = TimePoint::min();
   bool has_media_outage_ = false;

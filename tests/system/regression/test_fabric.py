@@ -64,7 +64,7 @@ def test_active_hands_over_when_the_kernel_reports_the_loss_of_its_carrier(clust
     log_size = len(read_log(cluster, index))
     assert measure_worst_gap_ms(cluster, lambda: cluster.run_command("switch", f"ip link set relay{index} down")) < 500
     cluster.run_command("switch", f"ip link set relay{index} up")
-    # Silent probes alone lead to the cause partial_media, while the switch floods every call.
+    # Silent probes alone lead to the cause link_silent, while the switch floods every call.
     assert "event=handover cause=no_media" in read_log(cluster, index)[log_size:]
 
 

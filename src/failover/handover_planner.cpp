@@ -1,0 +1,162 @@
+#include "failover/handover_planner.hpp"
+
+namespace pomona::failover {
+namespace {
+
+// An active that lacks engines delivers this much at most, compared with a standby that has more.
+constexpr double kEngineShortageFactor = 0.5;
+// If no engine has answered for this long, the active forwards nothing that a switchover could save.
+constexpr Duration kEngineOutageDuration = 30ms;
+// With more loss on the network, a link can be silent by chance.
+constexpr double kMaxLossForLinkTimeout = 0.25;
+// A longer interval between two measurements includes a stall.
+constexpr Duration kMaxMeasurementInterval = 10ms;
+
+// A voluntary handover waits this long after the previous one, and kBudgetFactor times longer for each further one in
+// kBudgetWindow. That allows four in the window; EVPN fabrics freeze a MAC at five.
+constexpr Duration kMinVoluntaryInterval = 5s;
+constexpr int kBudgetFactor = 3;
+constexpr Duration kBudgetWindow = 180s;
+constexpr std::size_t kMaxBudgetedCount = 4;
+// After a switchover that was cancelled.
+constexpr Duration kRetryInterval = 10s;
+
+// Engines that only the active cannot reach cost nothing while the others have room.
+bool needs_more_engines(const GroupState& state) {
+  return state.media.responsive_engine_count == 0 || state.progress.has_engine_shortage;
+}
+
+bool lacks_engines_of(const GroupState& state, const RelayState& standby) {
+  return needs_more_engines(state) && standby.delivery.confirmed_engine_count > state.media.responsive_engine_count;
+}
+
+double compute_own_score(const GroupState& state) {
+  return compute_path_score(state.media, state.has_lossy_control) * (1 - state.media.loss.recent);
+}
+
+// Returns the usual reason for which the score is lower than that of `standby`.
+std::string_view find_cause(const GroupState& state, const RelayState& standby) {
+  if (state.health != Health::healthy) return to_string(state.health);
+  if (lacks_engines_of(state, standby)) return "engines_unreachable";
+  if (compute_path_score(state.media, state.has_lossy_control) >= standby.delivery.score) return "lossy_media";
+  if (state.media.is_gateway_silent) return "gateway_unreachable";
+  if (state.media.silent_leg_fraction > 0) return "sbc_unreachable";
+  return "lossy_control";
+}
+
+auto get_rank(const VoterLink& standby) {
+  return get_successor_rank(standby.get_relay_state().health, standby.get_relay_state().delivery);
+}
+
+}  // namespace
+
+double compute_advantage(const GroupState& state, const RelayState& standby) {
+  if (state.health != Health::healthy || standby.health != Health::healthy)
+    return standby.health > state.health ? 1 : -1;
+  const Delivery& other = standby.delivery;
+  double own_score = compute_own_score(state);
+  // An SBC that has answered the active, and never the standby, may be unreachable from there.
+  double other_score =
+      other.confirmed_score * std::min(1 + other.probed_leg_fraction - state.delivery.probed_leg_fraction, 1.0);
+  if (lacks_engines_of(state, standby)) {
+    own_score *= kEngineShortageFactor * state.media.responsive_engine_count / other.confirmed_engine_count;
+  }
+  // The calls of the missing engines would have to move, and might not fit.
+  const double engine_count = std::min(state.media.responsive_engine_count, state.media.reachable_engine_count);
+  if (other.reachable_engine_count < engine_count)
+    other_score *= std::pow(other.reachable_engine_count / engine_count, 2);
+  return other_score - own_score;
+}
+
+bool suspects_media_fault(const GroupState& state) {
+  // Without this, a group that has no engine would never be idle.
+  const bool has_had_engines = state.media.paths[kEnginePath].reply_time != TimePoint::min() ||
+                               state.media.paths[kEnginePath].unanswered_duration > Duration::zero();
+  return state.link_detector.is_suspect() || compute_own_score(state) < 1 - kScoreMargin ||
+         state.progress.has_engine_shortage || (has_had_engines && needs_more_engines(state));
+}
+
+void record_handover(GroupState& state) {
+  state.handover_times.push_back(state.now);
+  if (state.handover_times.size() > kMaxBudgetedCount) state.handover_times.pop_front();
+}
+
+std::optional<HandoverPlanner::Handover> HandoverPlanner::plan_handover(std::span<const VoterLink* const> standbys) {
+  const Duration interval = take_measured_interval();
+  if (standbys.empty()) {
+    deficit_ = {};
+    return std::nullopt;
+  }
+  const auto get_merit = [&](const VoterLink* link) {
+    return std::pair(compute_advantage(state_, link->get_relay_state()), get_rank(*link));
+  };
+  const VoterLink& best = *std::ranges::max(standbys, {}, get_merit);
+  const RelayState& standby = best.get_relay_state();
+  const double advantage = get_merit(&best).first;
+  deficit_.add_deficit(advantage, interval);
+
+  std::optional<Handover> handover = plan_link_handover(standbys);
+  if (!handover && advantage > kScoreMargin && (deficit_.is_due() || !state_.has_carrier)) {
+    const bool has_engine_outage = state_.media.paths[kEnginePath].unanswered_duration >= kEngineOutageDuration &&
+                                   lacks_engines_of(state_, standby);
+    const bool is_voluntary = state_.health == Health::healthy && !has_engine_outage;
+    if (is_voluntary && !has_budget()) return std::nullopt;
+    handover = make_handover(best, is_voluntary, find_cause(state_, standby));
+  }
+  // A fault that follows the active role must not move it all the time.
+  const bool may_repeat = handover && state_.health != Health::stalled &&
+                          (state_.view->cause == EpochCause::active_unhealthy || handover->is_voluntary);
+  return may_repeat && !state_.check_timeout(start_time_, kGroupFaultDelay) ? std::nullopt : handover;
+}
+
+// A silent link is a crash, so it does not wait for the integral.
+std::optional<HandoverPlanner::Handover> HandoverPlanner::plan_link_handover(
+    std::span<const VoterLink* const> standbys) {
+  LinkFailureDetector& detector = state_.link_detector;
+  if (!detector.is_suspect()) return std::nullopt;
+  if (state_.media.paths[kLinkPath].unanswered_duration < kNoiseLimit) state_.check_deadline(state_.now + 1ms);
+  const VoterLink* successor = nullptr;
+  for (const VoterLink* link : standbys) {
+    const RelayState& standby = link->get_relay_state();
+    if (standby.health == Health::healthy && standby.delivery.loss < kMaxLossForLinkTimeout &&
+        detector.record_standby_reply(link->get_request_time() - standby.media_reply_ages[kLinkPath]) &&
+        (successor == nullptr || get_rank(*link) > get_rank(*successor))) {
+      successor = link;
+    }
+  }
+  if (successor == nullptr || !detector.has_failed(state_.lease_duration, state_.get_running_time()))
+    return std::nullopt;
+  return make_handover(*successor, /*is_voluntary=*/false, state_.has_carrier ? "link_silent" : "no_media");
+}
+
+// A worker whose queue never empties is overloaded. Its probes suffer, and so would those of any successor.
+Duration HandoverPlanner::take_measured_interval() {
+  const TimePoint time = state_.health == Health::healthy ? state_.media.check_time.value_or(state_.now) : state_.now;
+  const Duration interval = std::clamp(time - measurement_time_, Duration::zero(), kMaxMeasurementInterval);
+  measurement_time_ = std::max(time, measurement_time_);
+  return interval;
+}
+
+bool HandoverPlanner::has_budget() const {
+  if (attempt_time_ > state_.now - kRetryInterval) return false;
+  Duration interval{};
+  for (const TimePoint time : state_.handover_times) {
+    if (time > state_.now - kBudgetWindow) interval = std::max(interval * kBudgetFactor, kMinVoluntaryInterval);
+  }
+  return interval == Duration::zero() || state_.now >= state_.handover_times.back() + interval;
+}
+
+HandoverPlanner::Handover HandoverPlanner::make_handover(const VoterLink& standby, bool is_voluntary,
+                                                         std::string_view cause) const {
+  const MediaMeasurement& media = state_.media;
+  const Delivery& other = standby.get_relay_state().delivery;
+  const bool is_up = state_.health == Health::healthy && (is_voluntary || !state_.link_detector.is_suspect());
+  return {standby.get_member(), is_voluntary,
+          fmt::format("cause={} successor={} score={:.3f} successor_score={:.3f} probe_loss={:.3f} "
+                      "silent_leg_fraction={:.3f} engines={} successor_engines={} link_silence_ms={:.1f}",
+                      cause, to_underlying(standby.get_member().relay), is_up ? compute_own_score(state_) : 0,
+                      other.score, media.loss.recent, media.silent_leg_fraction, media.responsive_engine_count,
+                      other.reachable_engine_count, to_milliseconds(media.paths[kLinkPath].unanswered_duration))};
+}
+
+}  // namespace pomona::failover

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "failover/group_state.hpp"
+
+namespace pomona::failover {
+
+// Returns how much higher the delivery score of `standby` is, for certain, than that of this active.
+double compute_advantage(const GroupState& state, const RelayState& standby);
+// Returns whether a standby could have an advantage, or a working link while this relay's is silent.
+bool suspects_media_fault(const GroupState& state);
+// Counts a new epoch against the budget of voluntary handovers.
+void record_handover(GroupState& state);
+
+// Decides when the active hands over to a standby that would deliver more. It needs nothing from the control thread or
+// the workers, which may be what has failed.
+class HandoverPlanner {
+ public:
+  struct Handover {
+    Member successor;
+    // The active still forwards, so it can make a switchover, which loses no further packets.
+    bool is_voluntary = false;
+    // The cause and the measurements, for the log.
+    std::string description;
+  };
+
+  explicit HandoverPlanner(GroupState& state) : state_(state) {}
+
+  // Call it at each poll. Returns the handover that is due. `standbys` are those that could take over.
+  std::optional<Handover> plan_handover(std::span<const VoterLink* const> standbys);
+  // The planned handover has begun. It may still be cancelled.
+  void record_attempt() { attempt_time_ = state_.now; }
+
+ private:
+  std::optional<Handover> plan_link_handover(std::span<const VoterLink* const> standbys);
+  // Returns the time since the previous call for which the measurements are known to hold.
+  Duration take_measured_interval();
+  bool has_budget() const;
+  Handover make_handover(const VoterLink& standby, bool is_voluntary, std::string_view cause) const;
+
+  GroupState& state_;
+  RunningTime start_time_ = state_.get_running_time();
+  TimePoint measurement_time_ = state_.now;
+  TimePoint attempt_time_ = TimePoint::min();
+  DeficitIntegral deficit_;
+};
+
+}  // namespace pomona::failover
