@@ -288,13 +288,18 @@ components:
       allOf: [{$ref: "#/components/schemas/CallFields"}]
       required: [legs, service]
       properties:
-        legs: {items: {required: [remote, codec]}}
+        legs: {items: {required: [remote], anyOf: [{required: [codec]}, {required: [opaque]}]}}
         service: {required: [type]}
     CallFields:
       type: object
       additionalProperties: false
       properties:
-        legs: {type: array, minItems: 1, maxItems: 2, items: {$ref: "#/components/schemas/LegFields"}}
+        legs:
+          type: array
+          description: A bridge may have three further pairs of legs, which are opaque. Null removes one of those legs.
+          minItems: 1
+          maxItems: 8
+          items: {oneOf: [{$ref: "#/components/schemas/LegFields"}, {type: "null"}]}
         service: {$ref: "#/components/schemas/Service"}
         cost: {type: integer, minimum: 1, maximum: 1000000}
         priority: {enum: [normal, emergency]}
@@ -316,6 +321,10 @@ components:
         direction: {enum: [sendrecv, sendonly, recvonly, inactive]}
         rtcp_mux: {type: boolean}
         shares_endpoint: {type: boolean}
+        opaque:
+          enum: [audio, video, text, image, application, null]
+          description: The media type of a pair of legs whose datagrams pass unchanged. Null returns the first pair to RTP.
+        label: {type: string, maxLength: 256}
         block_dtmf: {type: boolean, description: The relay drops the RFC 4733 events that the SBC sends.}
         block_media: {type: boolean, description: The relay drops all other RTP that the SBC sends.}
         playback: {oneOf: [{$ref: "#/components/schemas/PlaybackFields"}, {type: "null", description: Stops the playback.}]}
@@ -370,7 +379,7 @@ components:
         engine: {type: [string, "null"], description: Null while the call is unpinned.}
         legs:
           type: array
-          items: {type: object, required: [local, ssrc], properties: {local: {type: string}, ssrc: {type: integer}}}
+          items: {type: object, required: [local], properties: {local: {type: string}, ssrc: {type: integer}}}
     Call:
       type: object
       additionalProperties: false
@@ -402,11 +411,11 @@ components:
     Leg:
       type: object
       additionalProperties: false
-      required: [local, ssrc, remote, codec, detached]
+      required: [local, remote, codec, detached]
       properties:
         local: {type: string}
-        ssrc: {type: integer}
-        remote: {type: [string, "null"], description: Null until an ng call is answered.}
+        ssrc: {type: integer, description: Only the first two legs have one. It is unused while they are opaque.}
+        remote: {type: [string, "null"], description: "Null until an ng call is answered, and after a stream is removed."}
         remote_rtcp: {type: [string, "null"]}
         codec: {type: string}
         payload_type: {type: integer}
@@ -418,6 +427,8 @@ components:
         direction: {enum: [sendrecv, sendonly, recvonly, inactive]}
         rtcp_mux: {type: boolean}
         shares_endpoint: {type: boolean}
+        opaque: {type: string, description: The media type of an opaque leg. Its codec fields are unused.}
+        label: {type: string}
         block_dtmf: {const: true}
         block_media: {const: true}
         playback:
@@ -509,6 +520,7 @@ components:
               local: {type: string}
               remote: {type: [string, "null"]}
               codec: {type: [string, "null"]}
+              opaque: {type: string}
               ssrc: {type: integer}
               detached: {type: boolean}
               statistics: {$ref: "#/components/schemas/Statistics"}

@@ -34,6 +34,8 @@ constexpr std::array<std::string_view, 3> kServiceNames = {"echo", "bridge", "pr
 constexpr std::array<std::string_view, 2> kPriorityNames = {"normal", "emergency"};
 constexpr std::array<std::string_view, 2> kRouteNames = {"auto", "engine"};
 
+constexpr std::array<std::string_view, 5> kMediaTypes = {"audio", "video", "text", "image", "application"};
+
 const sdp::CodecInfo& read_codec(const Field& field) {
   if (const sdp::CodecInfo* codec = sdp::find_codec(field.get_text())) return *codec;
   return sdp::kCodecs[field.read_choice(sdp::kCodecNames)];
@@ -88,14 +90,8 @@ sdp::Codecs read_formats(const Field& array) {
   return codecs;
 }
 
-void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
-  object.check_keys({"remote", "remote_rtcp", "codec", "payload_type", "dtmf_payload_type", "format_parameters",
-                     "other_codecs", "sent_codecs", "ptime_ms", "direction", "rtcp_mux", "shares_endpoint",
-                     "block_dtmf", "block_media", "playback", "digits"});
-  if (is_new) {
-    leg.set_ptime_ms(sdp::kDefaultPtimeMs);
-    leg.set_dtmf_payload_type(sdp::kDefaultDtmfPayloadType);
-  }
+// Reads the fields that do not depend on the payload.
+void read_transport(const Field& object, bool is_new, proto::Leg& leg) {
   if (const auto field = object.find_member("remote", is_new)) {
     const Endpoint remote = read_remote(*field);
     // The previous RTCP endpoint is released together with the previous RTP endpoint.
@@ -109,17 +105,51 @@ void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
       set_endpoint(*leg.mutable_remote_rtcp(), read_remote(*field));
     }
   }
-  if (const auto field = object.find_member("codec", is_new)) {
+  if (const auto field = object.find_member("direction")) {
+    leg.set_direction(static_cast<proto::Direction>(field->read_choice(sdp::kDirectionNames)));
+  }
+  if (const auto field = object.find_member("rtcp_mux")) leg.set_rtcp_mux(field->read_boolean());
+  if (const auto field = object.find_member("shares_endpoint")) leg.set_shares_endpoint(field->read_boolean());
+  if (const auto field = object.find_member("opaque"); field && field->is_null()) {
+    leg.clear_opaque();
+  } else if (field) {
+    leg.mutable_opaque()->set_media_type(std::string(kMediaTypes[field->read_choice(kMediaTypes)]));
+  }
+  if (const auto field = object.find_member("label")) {
+    if (!std::ranges::all_of(field->get_text(), absl::ascii_isprint)) field->reject_value("printable ASCII");
+    leg.set_label(field->read_string(kMaxIdentifierLength));
+  }
+}
+
+void read_extra_leg(const Field& object, proto::Leg& leg) {
+  if (object.is_null()) return leg.Clear();
+  object.check_keys({"remote", "remote_rtcp", "opaque", "label", "direction", "rtcp_mux", "shares_endpoint"});
+  const bool is_new = !is_opaque(leg);
+  if (const auto field = object.find_member("opaque", is_new)) field->read_choice(kMediaTypes);
+  read_transport(object, is_new, leg);
+}
+
+void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
+  object.check_keys({"remote", "remote_rtcp", "codec", "payload_type", "dtmf_payload_type", "format_parameters",
+                     "other_codecs", "sent_codecs", "ptime_ms", "direction", "rtcp_mux", "shares_endpoint",
+                     "block_dtmf", "block_media", "playback", "digits", "opaque", "label"});
+  read_transport(object, is_new, leg);
+  const bool lacks_formats = !leg.has_codec();
+  if (lacks_formats) {
+    leg.set_ptime_ms(sdp::kDefaultPtimeMs);
+    leg.set_dtmf_payload_type(sdp::kDefaultDtmfPayloadType);
+  }
+  if (const auto field = object.find_member("codec", lacks_formats && !is_opaque(leg))) {
     proto::Codec codec = sdp::to_proto(read_codec(*field));
     if (!absl::EqualsIgnoreCase(codec.name(), leg.codec().name())) *leg.mutable_codec() = std::move(codec);
   }
-  if (const auto field = object.find_member("payload_type")) {
+  if (const auto field = object.find_member("payload_type"); field && leg.has_codec()) {
     leg.mutable_codec()->set_payload_type(field->read_integer(0, sdp::kMaxPayloadType));
   }
   if (const auto field = object.find_member("dtmf_payload_type")) {
     leg.set_dtmf_payload_type(field->read_integer(0, sdp::kMaxPayloadType));
   }
-  if (const auto field = object.find_member("format_parameters")) {
+  if (const auto field = object.find_member("format_parameters"); field && leg.has_codec()) {
     leg.mutable_codec()->set_format_parameters(read_format_parameters(*field));
   }
   if (const auto field = object.find_member("other_codecs")) *leg.mutable_other_codecs() = read_formats(*field);
@@ -127,11 +157,6 @@ void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
   if (const auto field = object.find_member("ptime_ms")) {
     leg.set_ptime_ms(field->read_integer(sdp::kMinPtimeMs, sdp::kMaxPtimeMs));
   }
-  if (const auto field = object.find_member("direction")) {
-    leg.set_direction(static_cast<proto::Direction>(field->read_choice(sdp::kDirectionNames)));
-  }
-  if (const auto field = object.find_member("rtcp_mux")) leg.set_rtcp_mux(field->read_boolean());
-  if (const auto field = object.find_member("shares_endpoint")) leg.set_shares_endpoint(field->read_boolean());
 }
 
 void read_service(const Field& object, bool is_new, proto::Call& call) {
@@ -153,9 +178,13 @@ void read_call(const Field& object, std::optional<std::uint64_t> request_id, pro
   const bool is_new = call.legs().empty();
   object.check_keys({"legs", "service", "cost", "priority", "route", "request_order"});
   if (const auto field = object.find_member("legs", is_new)) {
-    const int leg_count = field->read_array_size(is_new ? kMaxLegCount : call.legs_size());
+    const int leg_count = field->read_array_size(call.legs_size() == 1 ? 1 : kMaxTotalLegCount);
     for (int index = 0; index < leg_count; ++index) {
-      read_leg(field->get_element(index), is_new, is_new ? *call.add_legs() : *call.mutable_legs(index));
+      if (index >= kFirstExtraLegIndex) {
+        read_extra_leg(field->get_element(index), get_mutable_leg(call, index));
+      } else {
+        read_leg(field->get_element(index), is_new, is_new ? *call.add_legs() : *call.mutable_legs(index));
+      }
     }
     read_leg_controls(*field, request_id, call);
   }
@@ -199,6 +228,8 @@ void add_leg_fields(const proto::Leg& leg, const control::LegRecord& record, jso
   object["rtcp_mux"] = leg.rtcp_mux();
   object["shares_endpoint"] = leg.shares_endpoint();
   object["detached"] = record.is_detached;
+  if (is_opaque(leg)) object["opaque"] = leg.opaque().media_type();
+  if (!leg.label().empty()) object["label"] = leg.label();
 }
 
 }  // namespace
@@ -229,6 +260,8 @@ json::object format_call_summary(const control::CallRecord& record) {
   json::array& legs = object["legs"].emplace_array();
   for (const control::LegRecord& leg : record.legs) {
     legs.push_back({{"local", to_string(leg.local)}, {"ssrc", to_underlying(leg.ssrc)}});
+    // The SSRC of an extra leg is half of its token.
+    if (legs.size() > kMaxLegCount) legs.back().get_object().erase("ssrc");
   }
   return object;
 }
@@ -238,13 +271,13 @@ json::object format_call(const control::CallRecord& record) {
   json::object object = format_call_summary(record);
   object.reserve(16);
   const records::CallQuality quality(call, record.legs);
-  for (int index = 0; index < call.legs_size(); ++index) {
+  for (int index = 0; index < std::ssize(record.legs); ++index) {
     json::object& leg = object["legs"].get_array()[index].get_object();
-    add_leg_fields(call.legs(index), record.legs[index], leg);
+    add_leg_fields(get_leg(call, index), record.legs[index], leg);
     if (const auto& statistics = record.legs[index].statistics) {
       leg["statistics"] = json::parse(records::format_statistics(quality, index, *statistics));
     }
-    add_leg_controls(call, index, leg);
+    if (index < kFirstExtraLegIndex) add_leg_controls(call, index, leg);
   }
   object["service"] = {{"type", kServiceNames.at(call.service().type())},
                        {"prompt", call.service().prompt()},

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "api/media_commands.hpp"
+#include "common/call_legs.hpp"
 #include "common/payload_formats.hpp"
 #include "sdp/proto_conversion.hpp"
 
@@ -33,6 +34,31 @@ Result<> validate_leg(const proto::Leg& leg, int index) {
       if (formats.find_payload_type(format.payload_type) == &format) continue;
       return make_error("legs[{}].{}: payload type {} is used twice", index, field_name, format.payload_type);
     }
+  }
+  return {};
+}
+
+Result<> validate_opaque_leg(const proto::Call& call, int index) {
+  const proto::Leg& leg = get_leg(call, index);
+  if (call.service().type() != proto::Service::TYPE_BRIDGE)
+    return make_error("legs[{}].opaque: requires service.type bridge", index);
+  if (!is_opaque(get_leg(call, index ^ 1)))
+    return make_error("legs[{}].opaque: legs[{}] must be opaque too", index, index ^ 1);
+  if (index < kFirstExtraLegIndex && plays_media(call))
+    return make_error("legs[{}]: playback and digits are impossible while the first stream is opaque", index);
+  if (const std::string_view service = is_opaque_audio(leg) ? find_payload_service(call) : ""; !service.empty())
+    return make_error("legs[{}]: {} is impossible for opaque audio, such as SRTP or a second stream", index, service);
+  return {};
+}
+
+Result<> validate_distinct_remote(const proto::Call& call, int index) {
+  const proto::Leg& leg = get_leg(call, index);
+  for (int other_index = 0; leg.has_remote() && other_index < index; ++other_index) {
+    const proto::Leg& other = get_leg(call, other_index);
+    if (to_endpoint(other.remote()) != to_endpoint(leg.remote()) || (leg.shares_endpoint() && other.shares_endpoint()))
+      continue;
+    return make_error("legs[{}].remote: {:?} is also the remote of legs[{}], and the legs do not set shares_endpoint",
+                      index, to_string(to_endpoint(leg.remote())), other_index);
   }
   return {};
 }
@@ -71,16 +97,21 @@ Result<> validate_remote(Endpoint remote) {
   return {};
 }
 
+std::string_view find_payload_service(const proto::Call& call) {
+  if (is_recording_on(call)) return "recording";
+  if (call.requires_engine() || !call.service().engine_parameters().empty()) return "a route through an engine";
+  const bool blocks_digits =
+      call.has_controls() && (get_effective_blocks(call, 0).dtmf() || get_effective_blocks(call, 1).dtmf());
+  return blocks_digits ? "blocking DTMF" : "";
+}
+
 Result<> validate_call(const proto::Call& call) {
   if (auto result = validate_service(call.service(), call.legs_size()); !result) return result;
-  for (int index = 0; index < call.legs_size(); ++index) {
-    if (auto result = validate_leg(call.legs(index), index); !result) return result;
-  }
-  if (call.legs_size() == 2 && call.legs(0).has_remote() &&
-      to_endpoint(call.legs(0).remote()) == to_endpoint(call.legs(1).remote()) &&
-      !(call.legs(0).shares_endpoint() && call.legs(1).shares_endpoint())) {
-    return make_error("legs[1].remote: {:?} is also the remote of legs[0], and the legs do not set shares_endpoint",
-                      to_string(to_endpoint(call.legs(1).remote())));
+  for (int index = 0; index < get_leg_count(call); ++index) {
+    const proto::Leg& leg = get_leg(call, index);
+    if (auto result = validate_leg(leg, index); !result) return result;
+    if (auto result = is_opaque(leg) ? validate_opaque_leg(call, index) : Result<>(); !result) return result;
+    if (auto result = validate_distinct_remote(call, index); !result) return result;
   }
   return validate_controls(call);
 }

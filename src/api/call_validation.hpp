@@ -16,6 +16,9 @@ Result<> validate_identifier(std::string_view field_name, std::string_view ident
 // Rejects the addresses to which a relay must never send media: 0.0.0.0/8, loopback, multicast and reserved.
 Result<> validate_remote(Endpoint remote);
 
+// Names a service of `call` that must read all of its audio, or returns an empty string.
+std::string_view find_payload_service(const proto::Call& call);
+
 // Checks the constraints between the fields of `call`.
 Result<> validate_call(const proto::Call& call);
 

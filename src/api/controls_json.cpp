@@ -1,6 +1,7 @@
 #include "api/controls_json.hpp"
 
 #include "api/media_commands.hpp"
+#include "common/identifiers.hpp"
 
 namespace pomona::api {
 namespace {
@@ -68,7 +69,7 @@ void read_leg_controls(const Field& legs, std::optional<std::uint64_t> request_i
     call.mutable_controls()->set_last_request_id(*request_id);
     return true;
   };
-  const int leg_count = legs.read_array_size(call.legs_size());
+  const int leg_count = std::min(legs.read_array_size(kMaxTotalLegCount), call.legs_size());
   for (int index = 0; index < leg_count; ++index) {
     const Field leg = legs.get_element(index);
     if (const auto field = leg.find_member("block_dtmf"))

@@ -23,7 +23,10 @@ enum class LegSlot : std::uint32_t {};
 enum class Ssrc : std::uint32_t {};
 
 inline constexpr std::size_t kMaxEngineCount = 1024;
+// Of one stream of a call. Only the first stream can reach an engine.
 inline constexpr std::size_t kMaxLegCount = 2;
+inline constexpr std::size_t kMaxStreamCount = 4;
+inline constexpr std::size_t kMaxTotalLegCount = kMaxStreamCount * kMaxLegCount;
 
 template <typename Enum>
 constexpr std::underlying_type_t<Enum> to_underlying(Enum value) {

@@ -17,6 +17,8 @@ inline std::string serialize_media_settings(const proto::Call& call) {
     leg.clear_rtcp_mux();
     leg.clear_direction();
     leg.clear_shares_endpoint();
+    leg.clear_label();
+    leg.clear_line_index();
   }
   return settings.SerializeAsString();
 }

@@ -32,6 +32,7 @@ struct SetLeg {
   LegSlot slot{};
   // Slot of the call's first leg. It selects the tunnel port at the engine, so that one queue gets all of a call.
   LegSlot first_slot{};
+  // Within its pair.
   std::uint8_t leg_index = 0;
   // Unspecified while the leg is detached or not yet signaled: nothing is accepted from or sent to the SBC side.
   Endpoint remote;
@@ -58,6 +59,8 @@ struct SetLeg {
   Endpoint offered_remote;
   // Set in a direct call. `pin_token` is then the direct token of both legs, and `engine` is ignored.
   std::optional<PeerLeg> peer;
+  // With `peer`: datagrams of any content go there unchanged.
+  bool is_opaque = false;
   // Null unless some RTP from the SBC is blocked.
   std::shared_ptr<const PacketFilter> filter;
 };

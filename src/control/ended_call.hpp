@@ -13,7 +13,7 @@ struct EndedCall {
   };
 
   rules::SerializedCall call;
-  boost::container::static_vector<Leg, kMaxLegCount> legs;
+  boost::container::small_vector<Leg, kMaxLegCount> legs;
   proto::EndCause cause = proto::END_CAUSE_UNKNOWN;
   GroupTime creation_time{};
   GroupTime end_time{};

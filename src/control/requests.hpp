@@ -2,7 +2,7 @@
 #pragma once
 
 #include <array>
-#include <boost/container/static_vector.hpp>
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
 #include <string>
@@ -49,9 +49,9 @@ enum class EndpointClaim : std::uint8_t {
 };
 
 // A leg without a claim takes a changed endpoint, and is otherwise left as it is.
-using EndpointClaims = std::array<std::optional<EndpointClaim>, kMaxLegCount>;
+using EndpointClaims = std::array<std::optional<EndpointClaim>, kMaxTotalLegCount>;
 
-// Replaces the description of a call. Its leg count, virtual endpoints and SSRCs do not change.
+// Replaces the description of a call. Its virtual endpoints and SSRCs do not change, and only extra legs can be added.
 struct UpdateCall {
   rules::CallDescription call;
   std::uint32_t expected_version = 0;
@@ -171,7 +171,8 @@ struct CallRecord {
   // Oldest first.
   std::vector<RecordingRecord> recordings;
   Duration age{};
-  boost::container::static_vector<LegRecord, kMaxLegCount> legs;
+  // Call.legs, then Call.extra_legs, then those that the call no longer lists.
+  boost::container::small_vector<LegRecord, kMaxLegCount> legs;
   bool is_direct = false;
 };
 
@@ -183,6 +184,11 @@ struct Response {
   std::optional<std::uint32_t> next_cursor;
   std::optional<RelayId> active_relay;
   std::optional<GroupId> owner_group;
+  // In the response to GetCall: whether a call may get its first opaque stream.
+  bool admits_opaque_streams = false;
 };
+
+inline constexpr std::string_view kOpaqueStreamRequirement =
+    "opaque streams require calls.direct = true and feature level 1";
 
 }  // namespace pomona::control

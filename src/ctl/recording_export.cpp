@@ -4,6 +4,7 @@
 #include <optional>
 #include <thread>
 
+#include "common/identifiers.hpp"
 #include "common/program.hpp"
 #include "common/time.hpp"
 #include "ctl/views.hpp"
@@ -62,9 +63,9 @@ void export_recording(const json::value& call, const ExportOptions& options) {
     std::this_thread::sleep_for(kWriteDelay);
 
   // With "=", a client's text cannot be taken for an option.
-  std::vector<std::string> arguments{"export-recording",
-                                     fmt::format("--channels={}", call.at("legs").as_array().size()),
-                                     fmt::format("--title={}", std::string_view(call.at("id").as_string()))};
+  std::vector<std::string> arguments{
+      "export-recording", fmt::format("--channels={}", std::min(call.at("legs").as_array().size(), kMaxLegCount)),
+      fmt::format("--title={}", std::string_view(call.at("id").as_string()))};
   for (const char* pointer : {"/metadata", "/service/engine_parameters"}) {
     json::error_code error;
     const json::value* metadata = call.find_pointer(pointer, error);

@@ -37,6 +37,8 @@ struct InboundFlow {
   bool awaits_source : 1 = false;
   // The leg has an entry in the PacketBlocker.
   bool is_filtered : 1 = false;
+  // See SetLeg::is_opaque. The leg's OutboundFlow and Stream then have no token, so they accept no RTP.
+  bool is_opaque : 1 = false;
   continuity::ReceptionStatistics statistics{};
 };
 

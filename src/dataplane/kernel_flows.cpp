@@ -211,7 +211,7 @@ void KernelFlows::lend_leg(Leg& leg) {
   entry.remote_address = to_underlying(inbound.remote_address);
   entry.remote_port = inbound.remote_port;
   if (!leg.held_frames.is_empty() || inbound.pin_token == PinToken::none || inbound.remote_port == 0 ||
-      inbound.awaits_source) {
+      inbound.awaits_source || inbound.is_opaque) {
     return;
   }
   entry.pin_token = to_underlying(inbound.pin_token);

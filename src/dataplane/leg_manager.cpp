@@ -43,8 +43,10 @@ void LegManager::set_leg(const SetLeg& command) {
                  .has_received = leg.inbound.has_received && has_same_remote,
                  .awaits_source = awaits_source,
                  .is_filtered = blocker_.set_filter(command, context_.now),
+                 .is_opaque = command.is_opaque,
                  .statistics = leg.inbound.statistics};
-  leg.outbound = {.pin_token = command.pin_token,
+  const PinToken stream_token = command.is_opaque ? PinToken::none : command.pin_token;
+  leg.outbound = {.pin_token = stream_token,
                   .remote_address = remote.address,
                   .ssrc = command.ssrc,
                   .remote_port = command.sends_rtp_to_remote && !awaits_source ? remote.port : std::uint16_t{0},
@@ -58,8 +60,8 @@ void LegManager::set_leg(const SetLeg& command) {
   update_leg_counts(leg, 1);
   sources_.set_candidates(command);
 
-  leg.stream.set_parameters({command.pin_token, command.payload_types, command.ptime_ms,
-                             static_cast<std::uint8_t>(command.slot), !leg.sends_rtp_to_remote});
+  leg.stream.set_parameters({stream_token, command.payload_types, command.ptime_ms,
+                             static_cast<std::uint8_t>(command.slot), !leg.sends_rtp_to_remote || command.is_opaque});
   release_held_frames(leg);
 }
 
@@ -197,7 +199,7 @@ void LegManager::send_proposals() {
                                                       : counters.checkpoint_proposal_count);
     const bool is_urgent = leg->stream.is_proposal_awaited() && leg->stream.has_mapping();
     context_.has_new_events |= is_urgent;
-    context_.queue_event(MappingProposal{context_.role.epoch, *leg->slot, leg->outbound.ssrc, leg->outbound.pin_token,
+    context_.queue_event(MappingProposal{context_.role.epoch, *leg->slot, leg->outbound.ssrc, leg->inbound.pin_token,
                                          continuity::encode_mapping(*mapping), is_urgent,
                                          leg->stream.has_anchor_of_earlier_pin()});
   }

@@ -22,6 +22,11 @@ constexpr Duration kMaxJitter = 100ms;
 // A worker that receives this many frames without emptying its queue is overloaded. It is about 20 ms of peak load.
 constexpr std::size_t kMaxContinuousFrameCount = 1 << 16;
 
+// An opaque datagram never goes to an engine, so it needs no room for the tunnel header.
+bool is_oversized(Bytes media, const Leg& leg) {
+  return media.size() > kMaxMediaSize && (!leg.inbound.is_opaque || media.size() > kMaxUdpPayloadSize);
+}
+
 bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t payload_type) {
   return direction == port::Direction::to_remote ? leg.stream.is_event_type(payload_type)
                                                  : leg.remote_payload_types.get_class(payload_type).is_event;
@@ -123,6 +128,9 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   if (flow.confirmed_epoch != context_.role.epoch && !has_confirmed_next_hop_) [[unlikely]] {
     confirm_next_hop(frame, leg);
   }
+  if (flow.is_opaque) [[unlikely]] {
+    return send_opaque_to_peer_leg(frame, leg);
+  }
   if (is_rtcp_port || packet::is_rtcp(frame.media)) [[unlikely]] {
     return forward_rtcp_from_remote(frame, leg);
   }
@@ -154,7 +162,10 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
 [[gnu::always_inline]] inline void MediaForwarder::forward_from_engine(const MediaFrame& frame, Leg& leg) {
   OutboundFlow& flow = leg.outbound;
   if (frame.pin_token != flow.pin_token || flow.pin_token == PinToken::none) [[unlikely]] {
-    return context_.count_drop(DropReason::stale_pin);
+    if (!leg.inbound.is_opaque || frame.pin_token != leg.inbound.pin_token)
+      return context_.count_drop(DropReason::stale_pin);
+    return has_expected_source(frame, flow) ? send_opaque_to_remote(frame, leg)
+                                            : context_.count_drop(DropReason::wrong_source);
   }
   if (!has_expected_source(frame, flow)) [[unlikely]] {
     return context_.count_drop(DropReason::wrong_source);
@@ -221,7 +232,7 @@ void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
     }
   };
   process_with_prefetch(frames, find_and_prefetch_leg, [&](const MediaFrame& frame) {
-    if (frame.leg == nullptr || frame.media.size() > kMaxMediaSize) [[unlikely]] {
+    if (frame.leg == nullptr || is_oversized(frame.media, *frame.leg)) [[unlikely]] {
       context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
       if (frame.leg == nullptr && !frame.is_from_engine()) legs_.report_orphan_packet(frame.slot, frame.source.address);
     } else if (frame.is_from_engine()) {
@@ -280,11 +291,15 @@ void MediaForwarder::forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg)
       *compound, leg.outbound.ssrc, leg.stream.find_source(context_.stream_context), buffer.data());
   if (size == 0) return context_.count_drop(DropReason::untranslatable_rtcp);
   table_.get_meter(leg).record_sent_rtcp({buffer.data(), size}, context_.get_group_time());
-  Endpoint local = context_.config.endpoint_space.get_endpoint(frame.slot);
+  send_to_rtcp_endpoint(leg, *next_hop, {buffer.data(), size});
+}
+
+void MediaForwarder::send_to_rtcp_endpoint(const Leg& leg, const MacAddress& next_hop, Bytes payload) {
+  Endpoint local = context_.config.endpoint_space.get_endpoint(*leg.slot);
   if (!leg.rtcp_mux) ++local.port;
   WorkerContext::add_count(context_.channel.counters.to_remote_packet_count);
-  transmitter_.send_udp(Fencing::required, *next_hop, local, leg.remote_rtcp, size,
-                        [&](std::uint8_t* output) { std::memcpy(output, buffer.data(), size); });
+  transmitter_.send_udp(Fencing::required, next_hop, local, leg.remote_rtcp, payload.size(),
+                        [&](std::uint8_t* output) { std::ranges::copy(payload, output); });
 }
 
 // Ends the unicast announcements of the leg's virtual IP to its next hop, unless another relay forwarded the frame.

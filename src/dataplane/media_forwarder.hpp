@@ -62,8 +62,13 @@ class MediaForwarder {
   bool drop_blocked_rtp(const MediaFrame& frame, Leg& leg);
   void record_rtp(const MediaFrame& frame, Leg& leg, const packet::RtpHeader& header) const;
   void forward_irregular_rtp(const MediaFrame& frame, Leg& leg, const MacAddress& next_hop);
+  void send_to_rtcp_endpoint(const Leg& leg, const MacAddress& next_hop, Bytes payload);
   void forward_rtcp_from_remote(const MediaFrame& frame, Leg& leg);
   void forward_rtcp_from_engine(const MediaFrame& frame, Leg& leg);
+  // In media_forwarder_opaque.cpp.
+  void send_opaque_to_peer_leg(const MediaFrame& frame, Leg& leg);
+  void send_opaque_to_remote(const MediaFrame& frame, Leg& leg);
+
   void confirm_next_hop(const MediaFrame& frame, Leg& leg);
   void reject_rtp(const MediaFrame& frame, Leg& leg, continuity::Verdict verdict);
   void send_rtp_to_peer_leg(const MediaFrame& frame, const Leg& leg, packet::RtpHeader header);

@@ -26,7 +26,8 @@ void SourceMonitor::remove_leg(LegSlot slot) {
 }
 
 bool SourceMonitor::handle_packet(Leg& leg, Endpoint source, Bytes media) {
-  if (!source.is_specified() || packet::is_rtcp(media) || !packet::parse_rtp(media)) return false;
+  if (!source.is_specified() || packet::is_rtcp(media) || !(leg.inbound.is_opaque || packet::parse_rtp(media)))
+    return false;
   Sources& sources = sources_[*leg.slot];
   if (source == sources.offered_remote) {
     leg.activity_time = context_.now;

@@ -132,6 +132,7 @@ Claimant::Acquisition& Claimant::start_acquisition(const Demand& demand) {
   Acquisition& acquisition = acquisitions_[number];
   acquisition.number = number;
   acquisition.demand = demand;
+  acquisition.progress.resize(demand.targets.size());
   if (demand.has_timeout()) {
     acquisition.deadline =
         resumed_ != nullptr ? resumed_->deadline : context_.host.get_time() + context_.settings.timeout;

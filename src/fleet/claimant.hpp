@@ -66,7 +66,7 @@ class Claimant {
     Demand demand;
     // In which the homes' replies have arrived.
     std::uint64_t session = 0;
-    std::array<Progress, kMaxTargetCount> progress;
+    boost::container::small_vector<Progress, 2 * kMaxLegCount> progress;
     GroupTime deadline = GroupTime::max();
     GroupTime retry_time = GroupTime::min();
     GroupTime retry_interval = kRetryInterval;

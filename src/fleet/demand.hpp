@@ -4,14 +4,14 @@
 #include <absl/functional/function_ref.h>
 
 #include <bitset>
-#include <boost/container/static_vector.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "proto/claims.pb.h"
 #include "rules/rule_table.hpp"
 
 namespace pomona::fleet {
 
-inline constexpr std::size_t kMaxTargetCount = 2 * kMaxLegCount;
+inline constexpr std::size_t kMaxTargetCount = 2 * kMaxTotalLegCount;
 
 // What an endpoint is to a leg. It decides which of two legs gets the endpoint.
 enum class EndpointUse : std::uint8_t { rtp, rtcp, default_rtcp };
@@ -45,7 +45,7 @@ struct Demand {
 
   Kind kind{};
   std::optional<std::uint64_t> request_order;
-  boost::container::static_vector<Target, kMaxTargetCount> targets;
+  boost::container::small_vector<Target, 2 * kMaxLegCount> targets;
 };
 
 struct Failure {

@@ -23,19 +23,19 @@ void mark_pending_legs(const rules::RuleTable& table, const rules::CallDescripti
   if (!claims.has_other_groups()) return;
   const rules::Rule* rule = table.find_rule(LegSlot{state.legs(0).slot()});
   for (int index = 0; index < state.legs_size(); ++index) {
-    const bool was_sending = rule != nullptr && !rule->legs[index].is_claim_pending;
-    const rules::LegEndpoints previous =
-        was_sending ? rule->legs[index].list_exclusive_endpoints() : rules::LegEndpoints{};
+    const rules::Leg* current = rule != nullptr ? &rule->get_leg_or_unused(index) : nullptr;
+    const bool was_sending = current != nullptr && !current->is_claim_pending;
+    const rules::LegEndpoints previous = was_sending ? current->list_exclusive_endpoints() : rules::LegEndpoints{};
     const auto lacks_claim = [&](Endpoint endpoint) {
       return std::ranges::count(previous, endpoint) == 0 && !claims.find_own_number(endpoint) &&
              claims.find_home(endpoint.address);
     };
     proto::LegState& leg = *state.mutable_legs(index);
     leg.set_is_claim_pending(
-        std::ranges::any_of(make_leg(call.legs[index], leg).list_exclusive_endpoints(), lacks_claim));
+        std::ranges::any_of(make_leg(call.get_leg_or_unused(index), leg).list_exclusive_endpoints(), lacks_claim));
     // Only a confirmation after the grant counts. Before it, another group's call can use and release the endpoint
     // without revoking this leg.
-    if (leg.is_claim_pending() && rule != nullptr && (was_sending || rule->legs[index].is_unconfirmed)) {
+    if (leg.is_claim_pending() && current != nullptr && (was_sending || current->is_unconfirmed)) {
       leg.set_is_unconfirmed(true);
     }
   }

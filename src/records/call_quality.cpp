@@ -1,5 +1,6 @@
 #include "records/call_quality.hpp"
 
+#include "common/call_legs.hpp"
 #include "common/text.hpp"
 
 namespace pomona::records {
@@ -41,16 +42,21 @@ CallQuality::CallQuality(const proto::Call& call, const LegRecords& legs) : call
   }
 }
 
-std::optional<StreamQuality> CallQuality::rate_received_stream(int leg_index) const {
+const dataplane::LegStatistics* CallQuality::find_rtp_statistics(int leg_index) const {
   const auto& statistics = legs_[leg_index].statistics;
-  if (!statistics) return std::nullopt;
+  return statistics && leg_index < call_.legs_size() && !is_opaque(call_.legs(leg_index)) ? &*statistics : nullptr;
+}
+
+std::optional<StreamQuality> CallQuality::rate_received_stream(int leg_index) const {
+  const dataplane::LegStatistics* statistics = find_rtp_statistics(leg_index);
+  if (statistics == nullptr) return std::nullopt;
   return rate_stream(leg_index, statistics->received_packet_count + statistics->lost_packet_count,
                      statistics->lost_packet_count, statistics->quality.jitter_ms, statistics->jitter_ms);
 }
 
 std::optional<StreamQuality> CallQuality::rate_sent_stream(int leg_index) const {
-  const auto& statistics = legs_[leg_index].statistics;
-  if (!statistics) return std::nullopt;
+  const dataplane::LegStatistics* statistics = find_rtp_statistics(leg_index);
+  if (statistics == nullptr) return std::nullopt;
   return rate_stream(leg_index, statistics->reported_expected_count, statistics->reported_lost_count,
                      statistics->quality.reported_jitter_ms, statistics->reported_jitter_ms);
 }

@@ -22,7 +22,7 @@ double estimate_mos(const proto::Leg& leg, double loss_fraction, double jitter_m
 
 class CallQuality {
  public:
-  // Both must outlive this object, and have the same number of legs.
+  // Both must outlive this object. Opaque legs get no ratings.
   CallQuality(const proto::Call& call, const LegRecords& legs);
 
   // The sum of the legs' mean round trips, as far as they are known.
@@ -34,6 +34,7 @@ class CallQuality {
   double rate_report(int leg_index, const ReportSample& report) const;
 
  private:
+  const dataplane::LegStatistics* find_rtp_statistics(int leg_index) const;
   std::optional<StreamQuality> rate_stream(int leg_index, std::uint64_t expected_count, std::uint64_t lost_count,
                                            SampleSummary jitter_ms, double latest_jitter_ms) const;
 

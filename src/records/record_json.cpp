@@ -5,6 +5,7 @@
 #include <boost/json/serializer.hpp>
 #include <cmath>
 
+#include "common/call_legs.hpp"
 #include "common/stack_message.hpp"
 #include "proto/signaling.pb.h"
 
@@ -105,16 +106,18 @@ void add_legs(JsonWriter& json, const proto::Call& call, const LegRecords& legs,
   const CallQuality quality(call, legs);
   json.open_container("legs", '[');
   for (int index = 0; const control::LegRecord& leg : legs) {
-    const Endpoint remote = to_endpoint(call.legs(index).remote());
+    const proto::Leg& description = get_leg(call, index);
+    const Endpoint remote = to_endpoint(description.remote());
     json.open_container("", '{');
     if (dialog != nullptr) {
-      json.add_string("tag", dialog->parties(index).tag());
-      json.add_string("label", dialog->parties(index).label());
+      json.add_string("tag", dialog->parties(index % 2).tag());
+      json.add_string("label", dialog->parties(index % 2).label());
     }
     json.add_string("local", to_string(leg.local));
     json.add_string("remote", remote.is_specified() ? to_string(remote) : "");
-    json.add_string("codec", call.legs(index).codec().name());
-    json.add_integer("ssrc", to_underlying(leg.ssrc));
+    json.add_string("codec", is_opaque(description) ? std::string_view() : description.codec().name());
+    if (is_opaque(description)) json.add_string("opaque", description.opaque().media_type());
+    if (index < kFirstExtraLegIndex) json.add_integer("ssrc", to_underlying(leg.ssrc));
     json.add_boolean("detached", leg.is_detached);
     if (leg.statistics) add_statistics(json, "statistics", quality, index, *leg.statistics);
     json.close_container('}');

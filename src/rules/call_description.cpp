@@ -1,5 +1,6 @@
 #include "rules/call_description.hpp"
 
+#include "common/call_legs.hpp"
 #include "common/endpoint_proto.hpp"
 #include "common/media_controls.hpp"
 #include "common/payload_formats.hpp"
@@ -30,7 +31,22 @@ PayloadTypeTable decode_payload_types(const proto::Leg& leg, LegDirection direct
   return table;
 }
 
+LegDescription decode_opaque_leg(const proto::Leg& leg) {
+  // Admission counts these intervals between packets.
+  constexpr std::uint16_t kVideoIntervalMs = 3;
+  constexpr std::uint16_t kOtherIntervalMs = 20;
+  return {.remote = to_endpoint(leg.remote()),
+          .remote_rtcp = decode_rtcp_endpoint(leg),
+          .ptime_ms = leg.opaque().media_type() == "video" ? kVideoIntervalMs : kOtherIntervalMs,
+          .direction = static_cast<std::uint8_t>(leg.direction()),
+          .shares_endpoint = leg.shares_endpoint(),
+          .rtcp_mux = leg.rtcp_mux(),
+          .is_opaque = true,
+          .may_be_silent = !is_opaque_audio(leg)};
+}
+
 LegDescription decode_leg(const proto::Leg& leg) {
+  if (is_opaque(leg)) return decode_opaque_leg(leg);
   return {.remote = to_endpoint(leg.remote()),
           .remote_rtcp = decode_rtcp_endpoint(leg),
           .payload_types = decode_payload_types(leg, LegDirection::to_sbc),
@@ -66,17 +82,19 @@ CallDescription::CallDescription(const proto::Call& call, SerializedCall seriali
       serialized(std::move(serialized_call)) {
   if (call.has_request_order()) request_order = call.request_order();
   for (const proto::Leg& leg : call.legs()) legs.push_back(decode_leg(leg));
+  for (const proto::Leg& leg : call.extra_legs()) legs.push_back(is_opaque(leg) ? decode_leg(leg) : kUnusedLeg);
   needs_engine = rules::needs_engine(call);
-  if (call.service().type() == proto::Service::TYPE_BRIDGE && call.legs_size() == 2) {
+  if (call.service().type() == proto::Service::TYPE_BRIDGE && call.legs_size() == 2 && !legs[0].is_opaque) {
     for (const int index : {0, 1})
       maps_payload_types |= !map_payload_types(call, index).value_or(PayloadTypeMap{}).is_empty();
   }
-  for (int index = 0; has_controls && index < call.legs_size(); ++index) {
-    legs[index].has_blocks = blocks_packets(get_effective_blocks(call, index));
+  for (int index = 0; has_controls && index < std::ssize(legs); ++index) {
+    const proto::Blocks blocks = get_effective_blocks(call, index % 2);
+    legs[index].has_blocks = legs[index].is_opaque ? blocks.media() : blocks_packets(blocks);
   }
   if (call.candidate_legs_size() != call.legs_size()) return;
   for (int index = 0; const proto::Leg& candidate : call.candidate_legs()) {
-    has_candidate[index] = candidate.has_remote() && to_endpoint(candidate.remote()) != legs[index].remote;
+    legs[index].has_candidate = candidate.has_remote() && to_endpoint(candidate.remote()) != legs[index].remote;
     ++index;
   }
 }

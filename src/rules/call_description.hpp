@@ -2,7 +2,6 @@
 // and a typical call crosses threads without an allocation.
 #pragma once
 
-#include <array>
 #include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 #include <optional>
@@ -50,15 +49,26 @@ struct LegDescription {
   bool rtcp_mux : 1 = false;
   // Call.controls blocks some of its packets.
   bool has_blocks : 1 = false;
+  // Call.candidate_legs names another endpoint for it. Few legs have one, so it is parsed when it is needed.
+  bool has_candidate : 1 = false;
+  bool is_opaque : 1 = false;
+  // Its stream is not audio, so it may be silent for long.
+  bool may_be_silent : 1 = false;
 };
+
+// A leg whose slot is reserved, and that carries no stream.
+inline const LegDescription kUnusedLeg{.ptime_ms = UINT16_MAX, .is_opaque = true, .may_be_silent = true};
 
 struct CallDescription {
   CallDescription() = default;
-  // `call` has at most kMaxLegCount legs.
   CallDescription(const proto::Call& call) : CallDescription(call, SerializedCall(call)) {}
   CallDescription(const proto::Call& call, SerializedCall serialized_call);
 
   std::string_view get_id() const { return serialized.get_id(); }
+  // A rule keeps the legs that its call no longer lists.
+  const LegDescription& get_leg_or_unused(std::size_t index) const {
+    return index < legs.size() ? legs[index] : kUnusedLeg;
+  }
 
   std::uint32_t cost = 0;
   bool is_emergency = false;
@@ -69,15 +79,14 @@ struct CallDescription {
   bool maps_payload_types = false;
   proto::Liveness liveness = proto::LIVENESS_KNOWN;
   std::optional<std::uint64_t> request_order;
-  boost::container::static_vector<LegDescription, kMaxLegCount> legs;
-  // Whether Call.candidate_legs names another endpoint for the leg.
-  std::array<bool, kMaxLegCount> has_candidate{};
+  // Call.legs, then Call.extra_legs.
+  boost::container::small_vector<LegDescription, kMaxLegCount> legs;
   SerializedCall serialized;
 };
 
 // The candidate of a pending re-offer has no formats, because only the answer settles them.
 inline bool is_offered_endpoint(const proto::Leg& candidate) {
-  return candidate.has_remote() && !candidate.has_codec();
+  return candidate.has_remote() && !candidate.has_codec() && !candidate.has_opaque();
 }
 
 proto::Call parse_call(const SerializedCall& serialized);

@@ -1,11 +1,14 @@
 #include "rules/direct_route.hpp"
 
+#include "common/call_legs.hpp"
 #include "common/media_controls.hpp"
 #include "common/payload_formats.hpp"
 
 namespace pomona::rules {
 
 bool needs_engine(const proto::Call& call) {
+  // The services are suspended until the audio returns.
+  if (is_opaque(get_leg(call, 0))) return false;
   const proto::Service& service = call.service();
   return call.requires_engine() || call.may_need_conversion() || service.type() != proto::Service::TYPE_BRIDGE ||
          service.record() || has_engine_controls(call) || !service.engine_parameters().empty() ||

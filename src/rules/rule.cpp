@@ -23,6 +23,11 @@ LegEndpoints Leg::list_held_endpoints() const {
   return {remote, remote_rtcp};
 }
 
+const Leg& Rule::get_leg_or_unused(std::size_t index) const {
+  static const Leg kUnused{kUnusedLeg};
+  return index < legs.size() ? legs[index] : kUnused;
+}
+
 void CallSet::add_rule(Rule& rule) {
   rule.call_set_index = rules.size();
   rules.push_back(&rule);
@@ -63,8 +68,8 @@ void decode_rule(const proto::PutRule& command, const CallDescription& call, Rul
   rule.creation_epoch = command.creation_epoch();
   rule.legs.resize(command.legs_size());
   for (int index = 0; Leg & leg : rule.legs) {
-    decode_leg(command.legs(index), call.legs[index], leg);
-    leg.has_candidate = call.has_candidate[index++];
+    decode_leg(command.legs(index), call.get_leg_or_unused(index), leg);
+    ++index;
   }
 }
 

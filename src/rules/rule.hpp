@@ -6,6 +6,7 @@
 
 #include <forward_list>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -55,8 +56,6 @@ struct Leg : LegDescription {
   bool is_unconfirmed : 1 = false;
   // See LegState.is_claim_pending.
   bool is_claim_pending : 1 = false;
-  // See CallDescription::has_candidate. Few legs have one, so it is parsed from Rule::call when it is needed.
-  bool has_candidate : 1 = false;
   LegSlot slot{};
   Ssrc ssrc{};
   EncodedMapping mapping;
@@ -105,8 +104,17 @@ struct Rule {
   CallKey get_key() const { return make_call_key(legs[0].slot, legs[0].ssrc); }
   // The slot that names the rule in commands.
   LegSlot get_first_slot() const { return legs[0].slot; }
-  const Leg& get_leg(LegSlot slot) const { return legs[slot == legs[0].slot ? 0 : 1]; }
-  Leg& get_leg(LegSlot slot) { return legs[slot == legs[0].slot ? 0 : 1]; }
+  // `slot` is that of one of the legs.
+  int get_leg_index(LegSlot slot) const {
+    int index = 0;
+    while (index + 1 < std::ssize(legs) && legs[index].slot != slot) ++index;
+    return index;
+  }
+  const Leg& get_leg(LegSlot slot) const { return legs[get_leg_index(slot)]; }
+  Leg& get_leg(LegSlot slot) { return legs[get_leg_index(slot)]; }
+  // Past the end, returns a leg without endpoints, for an update that adds legs.
+  const Leg& get_leg_or_unused(std::size_t index) const;
+  std::span<const Leg> get_engine_legs() const { return std::span(legs).first(std::min(legs.size(), kMaxLegCount)); }
 };
 
 // With its reference counts, a rule then fits the allocator's size class of 512 bytes. The next one is 640.
@@ -141,10 +149,12 @@ inline bool is_default_rtcp_endpoint(Endpoint endpoint, Endpoint remote) {
 }
 
 // Returns the RTP packets per second that a relay receives for `legs`: one per ptime from each SBC and, unless the
-// call is direct, one for it.
+// call is direct or the leg opaque, one for it.
 std::uint64_t compute_packet_rate(const auto& legs, bool is_direct) {
   std::uint64_t rate = 0;
-  for (const LegDescription& leg : legs) rate += (is_direct ? 1000 : 2000) / std::max<std::uint64_t>(leg.ptime_ms, 1);
+  for (const LegDescription& leg : legs) {
+    rate += (is_direct || leg.is_opaque ? 1000 : 2000) / std::max<std::uint64_t>(leg.ptime_ms, 1);
+  }
   return rate;
 }
 

@@ -201,26 +201,31 @@ void RuleTable::prefetch_erasure(const Rule& rule) const {
   }
 }
 
+void RuleTable::claim_slots(const std::shared_ptr<Rule>& rule, const proto::PutRule& command) {
+  for (int index = static_cast<int>(rule->legs.size()); index < command.legs_size(); ++index) {
+    const std::uint32_t slot = command.legs(index).slot();
+    check_invariant(rules_by_slot_.at(slot) == nullptr, "a new leg has a free slot");
+    rules_by_slot_[slot] = rule;
+    slots_.claim_slot(LegSlot{slot});
+  }
+}
+
 void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& call, GroupTime now,
                          TableObserver& observer) {
   const LegSlot first_slot{command.legs(0).slot()};
-  std::array<LegEndpoints, kMaxLegCount> previous_endpoints;
+  absl::InlinedVector<LegEndpoints, kMaxLegCount> previous_endpoints(command.legs_size());
   const bool is_new = find_rule(first_slot) == nullptr;
   if (is_new) {
     for (Snapshot* snapshot : snapshots_) snapshot->save_slot(first_slot);
-    const auto new_rule = std::make_shared<Rule>();
-    for (const proto::LegState& leg : command.legs()) {
-      check_invariant(rules_by_slot_.at(leg.slot()) == nullptr, "a new rule has free slots");
-      rules_by_slot_[leg.slot()] = new_rule;
-      slots_.claim_slot(LegSlot{leg.slot()});
-    }
+    claim_slots(std::make_shared<Rule>(), command);
     ++call_count_;
   } else {
     const Rule& previous = modify_rule(first_slot);
     remove_from_indexes(previous);
     for (std::size_t index = 0; index < previous.legs.size(); ++index) {
-      previous_endpoints[index] = previous.legs[index].list_held_endpoints();
+      previous_endpoints.at(index) = previous.legs[index].list_held_endpoints();
     }
+    claim_slots(rules_by_slot_[to_underlying(first_slot)], command);
   }
 
   Rule& rule = *rules_by_slot_[to_underlying(first_slot)];

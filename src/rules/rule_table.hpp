@@ -129,6 +129,8 @@ class RuleTable {
 
   // Each `depth`, from 0 to 2, reads what the previous one has loaded.
   void prefetch_command(const proto::Command& command, int depth) const;
+  // Gives `rule` the slots of the legs that `command` adds to it.
+  void claim_slots(const std::shared_ptr<Rule>& rule, const proto::PutRule& command);
   void erase_rule(LegSlot first_slot, GroupTime now, TableObserver& observer);
   void set_pins(const proto::SetPins& command, GroupTime now, TableObserver& observer);
   void record_pin_change(Rule& rule, Pin previous_pin, GroupTime now);
@@ -154,7 +156,7 @@ class RuleTable {
   Revision revision_ = 0;
   GroupTime clock_offset_{};
   GroupTime entry_time_{};
-  // Both legs of a call point to the same rule.
+  // All legs of a call point to the same rule.
   std::vector<std::shared_ptr<Rule>> rules_by_slot_;
   // By first slot. They are few, so they are kept outside Rule, whose size is limited.
   absl::flat_hash_map<LegSlot, proto::UndoRecord> undo_records_;

@@ -1,4 +1,5 @@
 // Claims between groups, on whole simulated relays. The checker fails a test if a packet reaches another call.
+#include "common/call_legs.hpp"
 #include "tests/control/cluster_fixture.hpp"
 
 namespace pomona::simulation {
@@ -85,6 +86,26 @@ TEST_F(FleetTest, PortOfALostTeardownIsReusedAtOnceByAnyGroup) {
     scheduler.advance_time(100ms);
     ASSERT_TRUE(wait_until_settled());
   }
+}
+
+TEST_F(FleetTest, StreamsThatAnUpdateAddsClaimAndLoseTheirEndpointsLikeTheFirst) {
+  const proto::Call previous = create_call(1, get_endpoint(0, 1014));
+  lose_teardown(1, previous);
+  proto::Call call = describe_call(2, get_endpoint(0, 2000), 2);
+  call.mutable_service()->set_type(proto::Service::TYPE_BRIDGE);
+  ASSERT_EQ(execute_request(2, CreateCall{call}).outcome, Outcome::ok);
+  for (int index = 2; index < 8; ++index) {
+    proto::Leg& leg = get_mutable_leg(call, index);
+    leg.mutable_opaque()->set_media_type("video");
+    set_endpoint(*leg.mutable_remote(), get_endpoint(0, 1000 + 2 * index));
+  }
+  ASSERT_EQ(execute_request(2, UpdateCall{call, 1}).outcome, Outcome::ok);
+  EXPECT_TRUE(get_leg(1, previous).is_detached);
+
+  create_call(1, get_endpoint(0, 1010));
+  const control::CallRecord record = execute_request(2, control::GetCall{call.id()}).calls.at(0);
+  ASSERT_EQ(record.legs.size(), 8U);
+  for (int index = 0; index < 8; ++index) EXPECT_EQ(record.legs[index].is_detached, index == 5) << index;
 }
 
 TEST_F(FleetTest, ClaimOfAFreeEndpointTakesAFewRoundTrips) {

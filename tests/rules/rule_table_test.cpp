@@ -54,7 +54,7 @@ proto::Command make_random_command(const RuleTable& table, GroupTime now, std::m
     new_slots.resize(1 + random() % 2);
     return make_put_rule(std::to_string(now.count()), new_slots, 1 + random() % 60000);
   }
-  switch (random() % 4) {
+  switch (random() % 5) {
     case 0:
       return make_erase_rule(rule->get_first_slot());
     case 1:
@@ -64,6 +64,13 @@ proto::Command make_random_command(const RuleTable& table, GroupTime now, std::m
       command.mutable_set_pins()->add_slots(to_underlying(rule->get_first_slot()));
       command.mutable_set_pins()->add_engines(0);
       command.mutable_set_pins()->add_pin_tokens(random() % 4);
+      return command;
+    case 3:
+      if (rule->legs.size() == 1 || rule->legs.size() == kMaxTotalLegCount || !slots.find_free_slot(1, now))
+        return command;
+      encode_rule(*rule, *command.mutable_put_rule());
+      for (const int index : {0, 1})
+        command.mutable_put_rule()->add_legs()->set_slot(to_underlying(*slots.find_free_slot(index, now)));
       return command;
     default:
       return command;

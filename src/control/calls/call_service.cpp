@@ -52,6 +52,10 @@ std::uint64_t compute_all_dialogs_key(std::string_view id) {
   return rules::compute_tombstone_key(fmt::format("{}\ndialogs", id));
 }
 
+bool has_opaque_leg(const auto& legs) {
+  return std::ranges::any_of(legs, [](const rules::LegDescription& leg) { return leg.is_opaque; });
+}
+
 bool restarts_service(const proto::Service& previous, const proto::Service& service) {
   return previous.type() != service.type() || previous.prompt() != service.prompt();
 }
@@ -104,7 +108,7 @@ void CallService::reattach_leg(const proto::UndoRecord::DetachedLeg& detached) {
   const rules::Rule* rule = table_.find_rule(rules::CallKey{detached.call_key()});
   if (rule == nullptr || get_client_version(rule->version) != get_client_version(detached.call_version())) return;
   const rules::CallDescription call = rules::parse_call_description(rule->call.get_bytes());
-  const int index = LegSlot{detached.slot()} == rule->get_first_slot() ? 0 : 1;
+  const int index = rule->get_leg_index(LegSlot{detached.slot()});
   const rules::Leg& leg = rule->legs[index];
   proto::PutRule state;
   rules::encode_rule(*rule, state);
@@ -133,6 +137,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
     return {.response = make_failure(Outcome::deleted, "call {:?} has ended", call.get_id())};
   }
   if (auto failure = check_controls(call, nullptr, table_, feature_level_)) return {.response = std::move(*failure)};
+  if (auto failure = check_opaque_streams(call, nullptr)) return {.response = std::move(*failure)};
   if (auto failure = check_endpoints(call, nullptr)) return {.response = std::move(*failure)};
   if (durability_refusal_) return {.response = *durability_refusal_};
   const bool is_direct = can_be_direct(call, nullptr);
@@ -148,21 +153,15 @@ PendingResponse CallService::execute(const CreateCall& request) {
   const std::optional<Route> route = select_route(call, nullptr);
   if (!route) return {.response = make_no_capacity(call)};
 
-  if (!orphan_streams_.skip_used_slots(call)) {
-    return {.response = make_failure(Outcome::no_ports, "every virtual port is in use or in quarantine")};
-  }
   proto::PutRule state;
-  for (int index = 0; index < std::ssize(call.legs); ++index) {
-    proto::LegState& leg = *state.add_legs();
-    leg.set_slot(to_underlying(table_.get_slots().find_free_slot(index, state_.get_time()).value()));
-    leg.set_ssrc(to_underlying(tokens_.generate_ssrc()));
-  }
+  if (auto failure = allocate_legs(call, state)) return {.response = std::move(*failure)};
   const bool may_be_copy = request.call_key != 0 && has_tombstone(request.call_key);
   if (may_be_copy && !apply_waiting_setup(table_, call, state)) {
     return {.response = make_failure(Outcome::deleted, "call {:?} has ended", call.get_id())};
   }
-  const EndpointClaim claim = may_be_copy ? EndpointClaim::wait : EndpointClaim::take;
-  if (auto failure = claims_.acquire_endpoints(call, nullptr, to_claim_modes({claim, claim}), state)) {
+  EndpointClaims claims;
+  claims.fill(may_be_copy ? EndpointClaim::wait : EndpointClaim::take);
+  if (auto failure = claims_.acquire_endpoints(call, nullptr, to_claim_modes(claims), state)) {
     return {.response = std::move(*failure)};
   }
   state.set_version(1);
@@ -174,9 +173,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
   PendingResponse result = put_rule(std::move(state), call, *route, request.fingerprint);
   // No engine can refuse it, but the lack of a fence still can.
   if (is_direct && !responses_.is_holding()) result.undo.reset();
-  if (may_be_copy) {
-    challenge_holders(state_, *table_.find_rule(call.get_id()), {EndpointClaim::wait, EndpointClaim::wait});
-  }
+  if (may_be_copy) challenge_holders(state_, *table_.find_rule(call.get_id()), claims);
   return result;
 }
 
@@ -202,11 +199,12 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   if (std::ranges::any_of(request.dialog_keys, [this](std::uint64_t key) { return key != 0 && has_tombstone(key); })) {
     return {.response = make_failure(Outcome::deleted, "this dialog of call {:?} has ended", call.get_id())};
   }
-  if (rule->legs.size() != call.legs.size()) {
+  if (rule->get_engine_legs().size() != std::min(call.legs.size(), kMaxLegCount)) {
     return {.response = make_failure(Outcome::invalid, "legs: the call has {}, and that cannot change to {}",
                                      rule->legs.size(), call.legs.size())};
   }
   if (auto failure = check_controls(call, rule, table_, feature_level_)) return {.response = std::move(*failure)};
+  if (auto failure = check_opaque_streams(call, rule)) return {.response = std::move(*failure)};
   if (auto failure = check_endpoints(call, rule)) return {.response = std::move(*failure)};
   if (auto failure = request.offered_call ? check_endpoints(*request.offered_call, rule) : std::nullopt) {
     return {.response = std::move(*failure)};
@@ -227,11 +225,12 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
   const rules::CallDescription& call = request.call;
   proto::PutRule state;
   rules::encode_rule(rule, state);
+  if (auto failure = allocate_legs(call, state)) return {.response = std::move(*failure)};
   bool releases_endpoint = false;
   std::uint32_t suspended_leg_mask = 0;
-  for (int index = 0; index < std::ssize(call.legs); ++index) {
-    const rules::Leg& leg = rule.legs[index];
-    const rules::LegDescription& description = call.legs[index];
+  for (int index = 0; index < state.legs_size(); ++index) {
+    const rules::Leg& leg = rule.get_leg_or_unused(index);
+    const rules::LegDescription& description = call.get_leg_or_unused(index);
     apply_endpoint_claim(table_, rule, leg, description, request.claims[index], *state.mutable_legs(index));
     if (leg.is_detached || leg.is_unconfirmed) suspended_leg_mask |= 1U << index;
     // Unlike a request, a revert does not show that the call still has the endpoint.
@@ -311,9 +310,14 @@ void CallService::add_id_tombstones(std::string_view id, const rules::Rule* rule
 
 PendingResponse CallService::execute(const GetCall& request) const {
   const rules::Rule* rule = table_.find_rule(request.id);
-  if (rule == nullptr)
-    return {.response = request.precedes_setup ? describe_new_call(request) : make_not_found(request.id)};
-  return {.response = {.calls = {describe_call(*rule)}},
+  const bool admits_opaque_streams = config_.admits_direct_calls(feature_level_);
+  if (rule == nullptr) {
+    PendingResponse result{.response =
+                               request.precedes_setup ? describe_new_call(request) : make_not_found(request.id)};
+    result.response.admits_opaque_streams = admits_opaque_streams;
+    return result;
+  }
+  return {.response = {.calls = {describe_call(*rule)}, .admits_opaque_streams = admits_opaque_streams},
           .waits_for_drain = request.waits_for_drain,
           .includes_statistics = request.includes_statistics,
           .call_key = rule->get_key(),
@@ -433,6 +437,7 @@ std::optional<Response> CallService::check_endpoints(const rules::CallDescriptio
     const rules::LegDescription& leg = call.legs[index];
     const Endpoint remote = leg.remote;
     if (!remote.is_specified()) continue;
+    const rules::Leg* current = rule != nullptr ? &rule->get_leg_or_unused(index) : nullptr;
     for (const Endpoint endpoint : {remote, leg.remote_rtcp}) {
       if (config_.virtual_endpoints.contains(endpoint.address)) {
         return make_failure(Outcome::invalid, "legs[{}].remote: {} is a virtual endpoint", index, to_string(endpoint));
@@ -445,8 +450,7 @@ std::optional<Response> CallService::check_endpoints(const rules::CallDescriptio
                (owner ? find_owner_group(config_.group_prefixes, other.remote.address) == owner
                       : other.remote.address == endpoint.address);
       };
-      if (rule != nullptr &&
-          (endpoint == rule->legs[index].remote_rtcp || std::ranges::any_of(rule->legs, has_same_owner))) {
+      if (rule != nullptr && (endpoint == current->remote_rtcp || std::ranges::any_of(rule->legs, has_same_owner))) {
         continue;
       }
       Response response =
@@ -460,13 +464,34 @@ std::optional<Response> CallService::check_endpoints(const rules::CallDescriptio
     }
     if (!is_ordered) continue;
     for (const Endpoint endpoint : {remote, leg.remote_rtcp}) {
-      if (rule != nullptr && (endpoint == rule->legs[index].remote || endpoint == rule->legs[index].remote_rtcp))
-        continue;
+      if (rule != nullptr && (endpoint == current->remote || endpoint == current->remote_rtcp)) continue;
       if (const rules::Rule* holder = find_newer_holder(call, leg, endpoint)) {
         return make_failure(Outcome::conflict, "legs[{}].remote: {} belongs to the newer call {:?}", index,
                             to_string(endpoint), holder->get_id());
       }
     }
+  }
+  return std::nullopt;
+}
+
+std::optional<Response> CallService::check_opaque_streams(const rules::CallDescription& call,
+                                                          const rules::Rule* rule) const {
+  if (!has_opaque_leg(call.legs) || config_.admits_direct_calls(feature_level_) ||
+      (rule != nullptr && has_opaque_leg(rule->legs))) {
+    return std::nullopt;
+  }
+  return make_failure(Outcome::invalid, "legs: {}", kOpaqueStreamRequirement);
+}
+
+std::optional<Response> CallService::allocate_legs(const rules::CallDescription& call, proto::PutRule& state) {
+  const std::ptrdiff_t count = std::ssize(call.legs) - state.legs_size();
+  if (count > 0 && !orphan_streams_.skip_used_slots(call, count)) {
+    return make_failure(Outcome::no_ports, "every virtual port is in use or in quarantine");
+  }
+  for (int position = 0; position < count; ++position) {
+    proto::LegState& leg = *state.add_legs();
+    leg.set_slot(to_underlying(table_.get_slots().find_free_slot(position, state_.get_time()).value()));
+    leg.set_ssrc(to_underlying(tokens_.generate_ssrc()));
   }
   return std::nullopt;
 }
@@ -487,12 +512,16 @@ const rules::Rule* CallService::find_newer_holder(const rules::CallDescription& 
 }
 
 bool CallService::can_be_direct(const rules::CallDescription& call, const rules::Rule* rule) const {
+  if (call.legs[0].is_opaque) return true;
   return !call.needs_engine && (config_.admits_direct_calls(feature_level_) || (rule != nullptr && rule->is_direct()));
 }
 
 std::optional<CallService::Route> CallService::select_route(const rules::CallDescription& call,
                                                             const rules::Rule* rule) {
-  const PinToken direct_token = rule != nullptr ? rule->direct_token : PinToken::none;
+  PinToken direct_token = rule != nullptr ? rule->direct_token : PinToken::none;
+  // Opaque datagrams on their way must not be taken for RTP, and RTP that returns is a new source.
+  if (direct_token != PinToken::none && rule->legs[0].is_opaque != call.legs[0].is_opaque)
+    direct_token = tokens_.generate_pin_token();
   if (can_be_direct(call, rule)) {
     // An earlier token could match an anchor that an engine's uncommitted first packet has already passed.
     return Route{.direct_token = direct_token != PinToken::none ? direct_token : tokens_.generate_pin_token()};

@@ -64,6 +64,10 @@ class CallService {
 
   // Returns the response to `call` if it names an endpoint that it cannot have. `rule` is its present state, if any.
   std::optional<Response> check_endpoints(const rules::CallDescription& call, const rules::Rule* rule) const;
+  // Returns the response to `call` if it adds the first opaque stream, and the group admits none.
+  std::optional<Response> check_opaque_streams(const rules::CallDescription& call, const rules::Rule* rule) const;
+  // Gives `state` the next free slots until it has as many legs as `call`. Returns the refusal if too few are left.
+  std::optional<Response> allocate_legs(const rules::CallDescription& call, proto::PutRule& state);
   // Returns a call with a higher request_order that holds `endpoint`, which `leg` of `call` names.
   const rules::Rule* find_newer_holder(const rules::CallDescription& call, const rules::LegDescription& leg,
                                        Endpoint endpoint) const;

@@ -39,7 +39,7 @@ bool needs_playing_engine(const rules::CallDescription& call, const rules::Rule&
 }
 
 std::shared_ptr<const dataplane::PacketFilter> create_packet_filter(const rules::Rule& rule, int leg_index) {
-  if (!rule.legs[leg_index].has_blocks) return nullptr;
+  if (!rule.legs[leg_index].has_blocks || rule.legs[leg_index].is_opaque) return nullptr;
   const proto::Call call = rules::parse_call(rule.call);
   const proto::Blocks blocks = get_effective_blocks(call, leg_index);
   auto filter = std::make_shared<dataplane::PacketFilter>();

@@ -51,9 +51,9 @@ void set_candidates(const rules::Rule& rule, int index, dataplane::SetLeg& comma
 std::optional<UpdateCall> prefer_held_endpoint(const rules::RuleTable& table, const rules::Rule& rule,
                                                const UpdateCall& request) {
   for (int index = 0; index < std::ssize(rule.legs); ++index) {
-    const rules::LegDescription& leg = request.call.legs[index];
-    if (!request.call.has_candidate[index] || request.claims[index] != EndpointClaim::wait ||
-        !rule.legs[index].holds_endpoint() || find_displaced_call(table, &rule, leg, leg.remote) == nullptr) {
+    const rules::LegDescription& leg = request.call.get_leg_or_unused(index);
+    if (!leg.has_candidate || request.claims[index] != EndpointClaim::wait || !rule.legs[index].holds_endpoint() ||
+        find_displaced_call(table, &rule, leg, leg.remote) == nullptr) {
       continue;
     }
     proto::Call call = rules::parse_call(request.call.serialized);
@@ -73,7 +73,7 @@ std::optional<dataplane::CheckHolder> select_candidate(const dataplane::Candidat
   if (rule == nullptr) return std::nullopt;
   // A revert would undo the swap, and restore the wrong version.
   if (table.find_undo_record(rule->get_first_slot()) != nullptr) return std::nullopt;
-  const int index = report.slot == rule->get_first_slot() ? 0 : 1;
+  const int index = rule->get_leg_index(report.slot);
   dataplane::SetLeg current;
   set_candidates(*rule, index, current);
   if (std::ranges::count(current.candidates, report.source) == 0) return std::nullopt;
@@ -81,7 +81,7 @@ std::optional<dataplane::CheckHolder> select_candidate(const dataplane::Candidat
   const bool is_swap = report.source != rule->legs[index].remote;
   const rules::CallDescription call = is_swap ? swap_candidate(rules::parse_call(rule->call), index)
                                               : rules::parse_call_description(rule->call.get_bytes());
-  const rules::LegDescription& leg = call.legs[index];
+  const rules::LegDescription& leg = call.get_leg_or_unused(index);
   if (!may_use_endpoints(leg, config, table)) return std::nullopt;
   const std::vector<LegSlot> holders = list_displaced_legs(table, report.slot, leg, leg.remote);
   // A request_order proves that a holder is the newer call. But the setup that took the endpoint may have been refused.
@@ -121,7 +121,7 @@ void report_wrong_source(const dataplane::WrongSource& report, ReplicatedTable& 
   state.get_transaction().events.push_back(
       {{.type = Event::Type::call_wrong_source,
         .subject = std::string(rule->get_id()),
-        .cause = fmt::format("leg {} receives RTP from {} instead of {}", report.slot == rule->get_first_slot() ? 0 : 1,
+        .cause = fmt::format("leg {} receives RTP from {} instead of {}", rule->get_leg_index(report.slot),
                              to_string(report.source), to_string(rule->get_leg(report.slot).remote)),
         .call_count = 1}});
 }

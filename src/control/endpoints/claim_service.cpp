@@ -19,11 +19,10 @@ fleet::Demand make_demand(const rules::ClaimTable& claims, const rules::CallDesc
                        .request_order = find_new_request_order(call, rule)};
   for (int index = 0; index < state.legs_size(); ++index) {
     // A pending leg goes on with its own claim, unless the SBC has named the endpoint anew.
-    const bool keeps_claims =
-        rule != nullptr && !(rule->legs[index].is_claim_pending && modes[index] == proto::CLAIM_MODE_TAKE);
-    const rules::LegEndpoints kept =
-        keeps_claims ? rule->legs[index].list_exclusive_endpoints() : rules::LegEndpoints{};
-    demand.add_leg(claims, fleet::make_leg(call.legs[index], state.legs(index)), index,
+    const rules::Leg* leg = rule != nullptr ? &rule->get_leg_or_unused(index) : nullptr;
+    const bool keeps_claims = leg != nullptr && !(leg->is_claim_pending && modes[index] == proto::CLAIM_MODE_TAKE);
+    const rules::LegEndpoints kept = keeps_claims ? leg->list_exclusive_endpoints() : rules::LegEndpoints{};
+    demand.add_leg(claims, fleet::make_leg(call.get_leg_or_unused(index), state.legs(index)), index,
                    modes[index].value_or(proto::CLAIM_MODE_TAKE),
                    [&](Endpoint endpoint, GroupId) { return std::ranges::count(kept, endpoint) == 0; });
   }
@@ -38,7 +37,7 @@ bool is_own_address(const Config& config, Ipv4Address address) {
 
 ClaimModes to_claim_modes(const EndpointClaims& claims) {
   ClaimModes modes;
-  for (std::size_t index = 0; index < kMaxLegCount; ++index) {
+  for (std::size_t index = 0; index < claims.size(); ++index) {
     if (!claims[index]) continue;
     modes[index] = claims[index] == EndpointClaim::take ? proto::CLAIM_MODE_TAKE : proto::CLAIM_MODE_CHALLENGE;
   }

@@ -6,7 +6,7 @@
 namespace pomona::control {
 
 // How each leg of a request competes with the calls of other groups. A leg without a mode takes a changed endpoint.
-using ClaimModes = std::array<std::optional<proto::ClaimMode>, kMaxLegCount>;
+using ClaimModes = std::array<std::optional<proto::ClaimMode>, kMaxTotalLegCount>;
 
 ClaimModes to_claim_modes(const EndpointClaims& claims);
 

@@ -73,7 +73,7 @@ void apply_endpoint_claim(const rules::RuleTable& table, const rules::Rule& rule
 EndpointClaims list_restoring_claims(const rules::Rule& rule, const rules::CallDescription& call) {
   EndpointClaims claims;
   for (std::size_t index = 0; index < rule.legs.size(); ++index) {
-    const rules::LegDescription& leg = call.legs[index];
+    const rules::LegDescription& leg = call.get_leg_or_unused(index);
     if (leg.remote != rule.legs[index].remote || leg.remote_rtcp != rule.legs[index].remote_rtcp) {
       claims[index] = EndpointClaim::wait;
     }

@@ -17,7 +17,7 @@ void OrphanStreams::record_packet(const dataplane::OrphanPacket& report) {
   streams_[index] = {report.source, std::chrono::ceil<rules::QueueDeadline>(state_.get_time() + kStreamTimeout)};
 }
 
-bool OrphanStreams::skip_used_slots(const rules::CallDescription& call) {
+bool OrphanStreams::skip_used_slots(const rules::CallDescription& call, std::size_t count) {
   // An SBC that still sends from an endpoint names it for another call only if it shares endpoints.
   const auto accepts_source = [&](std::size_t slot) {
     const std::optional<Ipv4Address> source = find_source(slot);
@@ -26,7 +26,7 @@ bool OrphanStreams::skip_used_slots(const rules::CallDescription& call) {
            });
   };
   std::uint32_t skip_count = 0;
-  for (std::uint32_t position = 0; position < skip_count + call.legs.size(); ++position) {
+  for (std::uint32_t position = 0; position < skip_count + count; ++position) {
     const std::optional<LegSlot> slot = state_.get_table().get_slots().find_free_slot(position, state_.get_time());
     if (!slot) return false;
     if (accepts_source(to_underlying(*slot))) skip_count = position + 1;

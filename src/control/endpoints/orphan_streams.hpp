@@ -12,9 +12,9 @@ class OrphanStreams {
   explicit OrphanStreams(ReplicatedTable& state) : state_(state) {}
 
   void record_packet(const dataplane::OrphanPacket& report);
-  // Moves the next free slots to the end of the allocation order, until `call` can have those that follow. It cannot if
+  // Moves the next free slots to the end of the allocation order, until `call` can have the next `count`. It cannot if
   // it would accept their stream as its own. Returns false if no slots are left.
-  bool skip_used_slots(const rules::CallDescription& call);
+  bool skip_used_slots(const rules::CallDescription& call, std::size_t count);
 
  private:
   struct Stream {

@@ -32,7 +32,7 @@ const rules::Rule* find_listed_rule(const rules::RuleTable& table, const proto::
 void encode_session(const rules::Rule& rule, GroupTime now, proto::Session& session) {
   session.set_pin_token(to_underlying(rule.pin.token));
   session.mutable_call()->assign(rule.call.get_bytes());
-  for (const rules::Leg& leg : rule.legs) session.add_leg_slots(to_underlying(leg.slot));
+  for (const rules::Leg& leg : rule.get_engine_legs()) session.add_leg_slots(to_underlying(leg.slot));
   session.set_elapsed_us(std::max(now - rule.service_start_time, GroupTime{}).count());
   session.set_version(rule.version);
   session.set_inventory_version(rule.version);

@@ -162,7 +162,7 @@ void EngineSupervisor::plan_repin(TimePoint now) {
     if (!move.engine && (!pin.is_set() || keeps_pin)) return true;
     if (silence <= kRepinDeadline) return false;
     if (overdue_leg_count_ >= kMaxOverdueLegsPerInterval) return true;
-    overdue_leg_count_ += move.rule->legs.size();
+    overdue_leg_count_ += move.rule->get_engine_legs().size();
     return false;
   });
   // Each batch then needs a message to only a few engines. Emergency calls stay first.
@@ -208,7 +208,7 @@ std::size_t EngineSupervisor::execute_planned_moves(std::size_t max_leg_count, T
       added_load += rule->cost;
     }
     moves.push_back({rule, index});
-    leg_count += rule->legs.size();
+    leg_count += rule->get_engine_legs().size();
   }
   repin_event_.event.call_count += execute_moves(moves, now);
   if (planned_moves_.empty()) finish_repin();

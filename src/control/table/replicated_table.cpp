@@ -19,17 +19,32 @@ std::unique_ptr<rules::RuleTable> create_table(const Config& config) {
 
 std::chrono::seconds get_idle_timeout(const Config& config, const rules::Rule& rule) {
   if (rule.liveness == proto::LIVENESS_UNANSWERED) return config.get_answer_timeout();
-  const bool expects_media = !rule.is_ringing && std::ranges::all_of(rule.legs, [](const rules::Leg& leg) {
-    return leg.direction == proto::SENDRECV && leg.remote.is_specified();
+  const bool expects_media = !rule.is_ringing && std::ranges::all_of(rule.get_engine_legs(), [](const rules::Leg& leg) {
+    return leg.direction == proto::SENDRECV && leg.remote.is_specified() && !leg.may_be_silent;
   });
   return expects_media || rule.liveness == proto::LIVENESS_MAY_HAVE_ENDED ? config.idle_timeout : config.hold_timeout;
 }
 
 std::optional<dataplane::PeerLeg> find_peer_leg(const rules::Rule& rule, int index) {
+  if (rule.legs[index].is_opaque) return dataplane::PeerLeg{rule.legs[index ^ 1].slot};
   if (!rule.is_direct()) return std::nullopt;
   const auto map =
       rule.maps_payload_types ? rules::map_payload_types(rules::parse_call(rule.call), index) : std::nullopt;
   return dataplane::PeerLeg{rule.legs[index ^ 1].slot, map.value_or(PayloadTypeMap{})};
+}
+
+// An extra pair does not follow the call's route. Its SSRCs are random and in no packet, so they make up its token.
+PinToken get_source_token(const rules::Rule& rule, std::size_t index) {
+  if (index < kMaxLegCount) return rule.get_source_token();
+  const std::uint64_t high_bits = to_underlying(rule.legs[index - index % 2].ssrc);
+  return PinToken{high_bits << 32 | to_underlying(rule.legs[index | 1].ssrc)};
+}
+
+bool receives_media(const rules::Rule& rule, std::size_t index) {
+  const rules::Leg& leg = rule.legs[index];
+  // Opaque datagrams have no payload type to filter by.
+  if (leg.is_opaque && rule.legs[index ^ 1].has_blocks) return false;
+  return leg.direction == proto::SENDRECV || leg.direction == proto::RECVONLY;
 }
 
 }  // namespace
@@ -133,20 +148,21 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
     dataplane::Command& command = transaction_.dataplane_commands.emplace_back(dataplane::SetLeg{
         .slot = leg.slot,
         .first_slot = rule.get_first_slot(),
-        .leg_index = leg_index,
+        .leg_index = static_cast<std::uint8_t>(leg_index % 2),
         .remote = leg.holds_endpoint() && !leg.is_claim_pending ? leg.remote : Endpoint{},
         .remote_rtcp = leg.holds_rtcp_endpoint() && !leg.is_claim_pending ? leg.remote_rtcp : Endpoint{},
         .rtcp_mux = leg.rtcp_mux,
-        .sends_rtp_to_remote = leg.direction == proto::SENDRECV || leg.direction == proto::RECVONLY,
+        .sends_rtp_to_remote = receives_media(rule, leg_index),
         .ssrc = leg.ssrc,
         .payload_types = leg.payload_types,
         .remote_payload_types = leg.remote_payload_types,
         .ptime_ms = leg.ptime_ms,
-        .pin_token = rule.get_source_token(),
+        .pin_token = get_source_token(rule, leg_index),
         .engine = rule.pin.engine,
         .idle_timeout_s = static_cast<std::uint32_t>(idle_timeout.count()),
         .awaits_source = leg.is_unconfirmed,
         .peer = find_peer_leg(rule, leg_index),
+        .is_opaque = leg.is_opaque,
         .filter = create_packet_filter(rule, leg_index),
     });
     set_candidates(rule, leg_index++, std::get<dataplane::SetLeg>(command));

@@ -53,7 +53,7 @@ void TentativeChanges::reserve_endpoints(Change& change, const rules::Rule& rule
   if (change.undo.previous_call().empty()) return;
   const rules::CallDescription previous = rules::parse_call_description(change.undo.previous_call());
   for (std::size_t index = 0; index < rule.legs.size(); ++index) {
-    const rules::LegDescription& leg = previous.legs[index];
+    const rules::LegDescription& leg = previous.get_leg_or_unused(index);
     if (leg.shares_endpoint || !leg.remote.is_specified() || (change.undo.suspended_leg_mask() & 1U << index) != 0) {
       continue;
     }
