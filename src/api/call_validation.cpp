@@ -42,8 +42,8 @@ Result<> validate_opaque_leg(const proto::Call& call, int index) {
   const proto::Leg& leg = get_leg(call, index);
   if (call.service().type() != proto::Service::TYPE_BRIDGE)
     return make_error("legs[{}].opaque: requires service.type bridge", index);
-  if (!is_opaque(get_leg(call, index ^ 1)))
-    return make_error("legs[{}].opaque: legs[{}] must be opaque too", index, index ^ 1);
+  if (get_leg(call, index ^ 1).opaque().media_type() != leg.opaque().media_type())
+    return make_error("legs[{}].opaque: legs[{}] must be opaque too, with the same media type", index, index ^ 1);
   if (index < kFirstExtraLegIndex && plays_media(call))
     return make_error("legs[{}]: playback and digits are impossible while the first stream is opaque", index);
   if (const std::string_view service = is_opaque_audio(leg) ? find_payload_service(call) : ""; !service.empty())

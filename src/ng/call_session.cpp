@@ -4,6 +4,7 @@
 #include "api/call_validation.hpp"
 #include "api/media_commands.hpp"
 #include "ng/endpoint_claims.hpp"
+#include "ng/opaque_legs.hpp"
 #include "ng/request_list.hpp"
 #include "ng/session_version.hpp"
 
@@ -112,12 +113,16 @@ void CallSession::connect_dialog(proto::Dialog& dialog, LegOrigins origins) {
     }
   }
   for (int index = 0; index < dialog.legs_size(); ++index) {
-    claims_[index] = assign_leg(call_, index, dialog.legs(index), origins[index]);
+    claims_[index] = assign_leg(call_, index, dialog.legs(index), origins[index % 2]);
   }
+  for (int index = std::max(dialog.legs_size(), kFirstExtraLegIndex); index < get_leg_count(call_); ++index)
+    get_mutable_leg(call_, index).Clear();
+  stop_playing_if_opaque(call_);
   dialogs_.move_to_end(&dialog);
 }
 
-Result<CommandResult> CallSession::apply_command(const Command& command, const sdp::Description* description) {
+Result<CommandResult> CallSession::apply_command(const Command& command, sdp::Description* description,
+                                                 bool group_admits_opaque_streams) {
   Result<SipEvent> event = (command.has_sip_keys() ? read_sip_event : infer_sip_event)(
       {state_, call_.is_ringing(), age_}, command, description);
   if (!event) return tl::make_unexpected(event.error());
@@ -129,8 +134,14 @@ Result<CommandResult> CallSession::apply_command(const Command& command, const s
   if (description != nullptr) {
     adds_party_ = !is_answered(*dialog) && event->message != SipMessage::acknowledgment &&
                   (command.has_sip_keys() || is_joining(*dialog));
-    Result<ForwardedMedia> forwarded = apply_description(action, {*event, *description, command.options, !is_complete});
+    apply_service_options(command.options);
+    const OpaqueRestrictions restrictions(call_, command.options, group_admits_opaque_streams);
+    Result<ForwardedMedia> forwarded =
+        apply_description(action, {*event, *description, command.options, restrictions, !is_complete});
     if (!forwarded) return tl::make_unexpected(forwarded.error());
+    // The forwarded SDP needs their ports, even if the streams have no legs yet.
+    for (const proto::Media& stream : description->opaque_streams)
+      get_mutable_leg(call_, 2 * static_cast<int>(stream.pair_index()));
     result.forwarded = std::move(*forwarded);
   } else if (action == SipAction::restore_legs) {
     restore_legs(*event);
@@ -202,19 +213,24 @@ proto::Liveness CallSession::get_liveness(bool is_tentative) const {
   return call_.is_ringing() || has_accepted_dialog() ? proto::LIVENESS_KNOWN : proto::LIVENESS_MAY_BE_RINGING;
 }
 
-Result<proto::Call> CallSession::build_call(const Options& options) && {
+void CallSession::apply_service_options(const Options& options) {
   // The option of a re-INVITE does not end a pause.
   if (options.records) api::set_recording(call_, *options.records, call_.controls().pauses_recording());
   if (!options.recording_metadata.empty()) state_.set_recording_metadata(options.recording_metadata);
   if (!state_.recording_metadata().empty()) {
     call_.mutable_service()->set_engine_parameters(api::is_recording_on(call_) ? state_.recording_metadata() : "");
   }
-  if (options.cost) call_.set_cost(*options.cost);
   if (options.requires_engine) call_.set_requires_engine(*options.requires_engine);
+}
+
+Result<proto::Call> CallSession::build_call(const Options& options) && {
+  apply_service_options(options);
+  if (options.cost) call_.set_cost(*options.cost);
   if (dialogs_.has_dialog(is_answered)) call_.clear_may_need_conversion();
   if (options.is_emergency) call_.set_is_emergency(true);
   if (options.shares_endpoints) state_.set_shares_endpoints(true);
-  for (proto::Leg& leg : *call_.mutable_legs()) leg.set_shares_endpoint(state_.shares_endpoints());
+  for (int index = 0; index < get_leg_count(call_); ++index)
+    get_mutable_leg(call_, index).set_shares_endpoint(state_.shares_endpoints());
   const proto::Dialog& dialog = *get_connected_dialog();
   for (int index = 0; index < call_.legs_size(); ++index) {
     set_offered_endpoint(call_, index, dialog.is_connected() ? find_pending_offer(dialog, index) : nullptr);

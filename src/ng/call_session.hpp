@@ -1,8 +1,10 @@
 #pragma once
 
 #include "ng/leg_candidates.hpp"
+#include "ng/negotiation.hpp"
 #include "ng/signaling_history.hpp"
 #include "ng/sip_event.hpp"
+#include "ng/stream_selection.hpp"
 #include "sdp/rewriter.hpp"
 
 namespace pomona::ng {
@@ -23,7 +25,7 @@ struct CommandResult {
   std::string warning;
 };
 
-// Applies one ng command to a copy of a call, and derives the call's two legs from its connected dialog. Leg 0 faces
+// Applies one ng command to a copy of a call, and derives the call's legs from its connected dialog. Even legs face
 // the sender of the first offer. Only an SDP that cannot be a retransmission takes an endpoint from another call.
 class CallSession {
  public:
@@ -51,8 +53,10 @@ class CallSession {
   std::vector<std::uint64_t> list_dialog_keys() const;
 
   // `description` is null unless `command` has an SDP that the relay accepts. After an error, the session must be
-  // discarded. An offer within an answered dialog changes no leg until its own answer.
-  Result<CommandResult> apply_command(const Command& command, const sdp::Description* description);
+  // discarded. An offer within an answered dialog changes no leg until its own answer. This selects the streams of
+  // `description`.
+  Result<CommandResult> apply_command(const Command& command, sdp::Description* description,
+                                      bool group_admits_opaque_streams = false);
 
   // Applies the call-wide `options` and returns the description to commit.
   Result<proto::Call> build_call(const Options& options) &&;
@@ -61,8 +65,9 @@ class CallSession {
   // An SDP of a command, and the event that it belongs to.
   struct SdpEvent {
     SipEvent& event;
-    const sdp::Description& description;
+    sdp::Description& description;
     const Options& options;
+    OpaqueRestrictions restrictions;
     // A failure of its request can still undo it.
     bool is_provisional = false;
   };
@@ -71,6 +76,7 @@ class CallSession {
   static ForwardedMedia forward_media(const SdpEvent& sdp, proto::Media media);
   // For an SDP that changes nothing.
   static ForwardedMedia repeat_media(const SdpEvent& sdp, proto::Media media);
+  void apply_service_options(const Options& options);
   Result<ForwardedMedia> apply_description(SipAction action, const SdpEvent& sdp);
   void connect_dialog(proto::Dialog& dialog, LegOrigins origins);
   // Applies what the event says about the first INVITE. Returns true if that changes the call.
@@ -79,6 +85,7 @@ class CallSession {
   proto::Liveness get_liveness(bool is_tentative) const;
 
   // In call_session_offer.cpp.
+  static Result<NegotiatedOffer> negotiate_streams(const SdpEvent& sdp);
   Result<ForwardedMedia> record_offer(const SdpEvent& sdp);
   static Result<ForwardedMedia> repeat_offer(const SdpEvent& sdp);
 

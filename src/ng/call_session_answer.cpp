@@ -1,27 +1,21 @@
 // The part of CallSession that applies answers.
 #include "ng/call_session.hpp"
 #include "ng/endpoint_claims.hpp"
-#include "ng/negotiation.hpp"
 #include "ng/offer_transaction.hpp"
+#include "ng/opaque_legs.hpp"
 #include "ng/request_list.hpp"
 #include "ng/session_version.hpp"
 
 namespace pomona::ng {
 namespace {
 
-// A side that holds with address 0.0.0.0 and its old port still owns its endpoint, and may send music or RTCP from it.
-void replace_leg(proto::Leg& leg, proto::Leg replacement, const proto::Media& media) {
-  if (!replacement.has_remote() && leg.remote().port() == media.endpoint().port()) {
-    replacement.set_allocated_remote(leg.release_remote());
-    replacement.set_allocated_remote_rtcp(leg.release_remote_rtcp());
-  }
-  leg = std::move(replacement);
-}
-
-Result<Agreement> negotiate_with_legs(DialogMatch sender, const proto::Media& answer, const Options& options) {
+Result<Agreement> negotiate_with_legs(DialogMatch sender, sdp::Description& answer, const Options& options,
+                                      const OpaqueRestrictions& restrictions) {
   if (!is_answered(*sender.dialog)) return make_error("sdp: the dialog has no offer that it could answer");
   const auto& legs = sender.dialog->legs();
-  return negotiate_repeated_answer({legs[1 - sender.from_index], legs[sender.from_index]}, answer, options);
+  return select_repeated_streams(answer, legs, restrictions).map([&] {
+    return negotiate_repeated_answer({legs[1 - sender.from_index], legs[sender.from_index]}, answer.audio, options);
+  });
 }
 
 }  // namespace
@@ -30,20 +24,29 @@ Result<ForwardedMedia> CallSession::apply_answer(const SdpEvent& sdp) {
   SipEvent& event = sdp.event;
   const auto [dialog, answerer_index] = event.sender;
   const proto::Offer& offer = event.request.offer();
+  if (const Result<> result = select_answered_streams(sdp.description, offer); !result)
+    return tl::make_unexpected(result.error());
   const proto::Media& answer = sdp.description.audio;
+  const sdp::Streams& opaque_streams = sdp.description.opaque_streams;
   const bool is_first_answer = event.request.phase() != proto::Request::EARLY_ANSWERED;
   if (event.is_in_dialog && is_first_answer && event.request.previous_legs().empty()) {
     *event.request.mutable_previous_legs() = dialog->legs();
   }
   if (is_first_answer && event.stored_request != nullptr) supersede_requests(*dialog, *event.stored_request);
   LegOrigins origins = select_answer_origins(event, is_first_answer);
-  apply_zero_address(event.sender.get_to_party(), offer.media(), origins[1 - answerer_index]);
-  apply_zero_address(event.sender.get_from_party(), answer, origins[answerer_index]);
+  apply_zero_address(event.sender.get_to_party(), get_first_stream(offer.media(), offer.opaque_media()),
+                     origins[1 - answerer_index]);
+  apply_zero_address(event.sender.get_from_party(), get_first_stream(answer, opaque_streams), origins[answerer_index]);
 
   const auto previous_legs = dialog->legs();
   Agreement agreement;
-  if (sdp::is_disabled(answer)) {
+  if (sdp::is_disabled(answer) && opaque_streams.empty()) {
     decline_media(*dialog);
+  } else if (sdp::is_disabled(answer)) {
+    if (dialog->legs().empty()) decline_media(*dialog);
+    if (find_stream(opaque_streams, 0) == nullptr)
+      std::for_each_n(dialog->mutable_legs()->begin(), call_.legs_size(), disconnect_leg);
+    record_answer(*dialog);
   } else if (sdp::is_disabled(offer.media())) {
     return make_error("sdp: port {} answers an offer with port 0", answer.endpoint().port());
   } else {
@@ -53,6 +56,7 @@ Result<ForwardedMedia> CallSession::apply_answer(const SdpEvent& sdp) {
     replace_leg(*dialog->mutable_legs(answerer_index), std::move(agreement.answerer_leg), answer);
     record_answer(*dialog);
   }
+  assign_answered_legs(*dialog->mutable_legs(), offer, opaque_streams, answerer_index);
   // An earlier SDP on another port is a copy, unless the SIP keys show that it is in the final response.
   const bool may_be_copy = !event.is_new && !is_first_answer && !event.accepts_dialog &&
                            (sdp.is_provisional || event.stored_request == nullptr);
@@ -71,15 +75,24 @@ Result<ForwardedMedia> CallSession::apply_answer(const SdpEvent& sdp) {
 Result<ForwardedMedia> CallSession::revise_answer(const SdpEvent& sdp) {
   SipEvent& event = sdp.event;
   const proto::Media& answer = sdp.description.audio;
-  Result<Agreement> agreement = negotiate_with_legs(event.sender, answer, sdp.options);
+  Result<Agreement> agreement = negotiate_with_legs(event.sender, sdp.description, sdp.options, sdp.restrictions);
   if (!agreement) return tl::make_unexpected(agreement.error());
-  proto::Leg& leg = *event.sender.dialog->mutable_legs(event.sender.from_index);
-  event.is_new = event.is_new && !sdp::is_disabled(answer) &&
-                 !is_earlier_version(event.sender.get_from_party().forwarded_version(), sdp.description) &&
-                 (to_endpoint(leg.remote()) != to_endpoint(agreement->answerer_leg.remote()) ||
-                  leg.direction() != agreement->answerer_leg.direction());
+  Legs legs = event.sender.dialog->legs();
+  proto::Leg& leg = legs[event.sender.from_index];
+  event.is_new =
+      event.is_new && !is_earlier_version(event.sender.get_from_party().forwarded_version(), sdp.description);
+  if (const proto::Media* stream = find_stream(sdp.description.opaque_streams, 0);
+      event.is_new && stream != nullptr && !leg.has_opaque())
+    return make_error("sdp: {} cannot replace plain audio without a new offer", sdp::get_stream_name(stream->opaque()));
+  const bool moves_audio =
+      !sdp::is_disabled(answer) && (to_endpoint(leg.remote()) != to_endpoint(agreement->answerer_leg.remote()) ||
+                                    leg.direction() != agreement->answerer_leg.direction());
+  if (moves_audio) replace_leg(leg, std::move(agreement->answerer_leg), answer);
+  const bool moves_leg =
+      revise_answered_legs(legs, sdp.description.opaque_streams, event.sender.from_index) || moves_audio;
+  event.is_new = event.is_new && moves_leg;
   if (event.is_new) {
-    replace_leg(leg, std::move(agreement->answerer_leg), answer);
+    *event.sender.dialog->mutable_legs() = std::move(legs);
     for (proto::Party& party : *event.sender.dialog->mutable_parties()) {
       if (party.has_transaction()) close_completed_offer(*party.mutable_transaction());
     }
@@ -90,11 +103,16 @@ Result<ForwardedMedia> CallSession::revise_answer(const SdpEvent& sdp) {
 
 Result<ForwardedMedia> CallSession::repeat_answer(const SdpEvent& sdp) {
   const proto::Request& request = sdp.event.request;
-  const proto::Media& answer = sdp.description.audio;
+  const proto::Offer& offer = request.offer();
   const bool answers_offer = has_late_offer(request) == (sdp.event.message == SipMessage::acknowledgment) &&
-                             !sdp::is_disabled(request.offer().media()) && !sdp::is_disabled(answer);
-  const Result<Agreement> agreement = answers_offer ? negotiate_answer(request.offer(), answer, sdp.options)
-                                                    : negotiate_with_legs(sdp.event.sender, answer, sdp.options);
+                             (!sdp::is_disabled(offer.media()) || !offer.opaque_media().empty());
+  const auto negotiate_audio = [&] {
+    const proto::Media& answer = sdp.description.audio;
+    return sdp::is_disabled(answer) ? Agreement{} : negotiate_answer(offer, answer, sdp.options);
+  };
+  const Result<Agreement> agreement =
+      answers_offer ? select_answered_streams(sdp.description, offer).map(negotiate_audio)
+                    : negotiate_with_legs(sdp.event.sender, sdp.description, sdp.options, sdp.restrictions);
   return agreement.map([&](const Agreement& value) { return repeat_media(sdp, value.forwarded_answer); });
 }
 

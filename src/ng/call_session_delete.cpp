@@ -56,6 +56,7 @@ bool CallSession::end_dialogs(const DialogEnding& ending) {
     may_have_ended_ = may_have_ended_ || awaits_replacement;
     disconnect_leg(*call_.mutable_legs(1));
     if (dialogs_.get_caller_index() == 1 || awaits_replacement) disconnect_leg(*call_.mutable_legs(0));
+    for (proto::Leg& leg : *call_.mutable_extra_legs()) leg.Clear();
     call_.clear_candidate_legs();
     // It may have ended without a delete, and its endpoint may belong to another call's unconnected fork by now.
     if (early) set_candidate_legs(call_, early->dialog->legs());

@@ -1,6 +1,7 @@
 #include "ng/endpoint_claims.hpp"
 
 #include "ng/request_list.hpp"
+#include "ng/stream_selection.hpp"
 
 namespace pomona::ng {
 
@@ -30,16 +31,15 @@ void apply_zero_address(proto::Party& party, const proto::Media& media, LegOrigi
 const proto::Media* find_pending_offer(const proto::Dialog& dialog, int index) {
   using proto::Request;
   const proto::OfferTransaction& transaction = dialog.parties(index).transaction();
-  const proto::Media* offer =
-      transaction.state() == proto::OfferTransaction::PENDING ? &transaction.offer().media() : nullptr;
+  const proto::Offer* offer = transaction.state() == proto::OfferTransaction::PENDING ? &transaction.offer() : nullptr;
   for (const Request& request : dialog.requests()) {
     const Request::Phase phase = request.phase();
     const bool is_pending =
         phase == Request::OFFERED || phase == Request::LATE_OFFERED || phase == Request::LATE_ACCEPTED;
     const bool is_own = std::cmp_equal(request.sender_index(), index) != has_late_offer(request);
-    if (is_pending && is_own && !request.is_first_invite()) offer = &request.offer().media();
+    if (is_pending && is_own && !request.is_first_invite()) offer = &request.offer();
   }
-  return offer;
+  return offer != nullptr ? &get_first_stream(offer->media(), offer->opaque_media()) : nullptr;
 }
 
 }  // namespace pomona::ng

@@ -6,16 +6,11 @@ namespace pomona::ng {
 namespace {
 
 using sdp::Codecs;
+using sdp::get_effective_direction;
 
 bool is_sending(proto::Direction direction) { return direction == proto::SENDRECV || direction == proto::SENDONLY; }
 
 bool is_receiving(proto::Direction direction) { return direction == proto::SENDRECV || direction == proto::RECVONLY; }
-
-// Converts the address 0.0.0.0, which asks the peer not to send (RFC 3264, section 8.4), to a direction.
-proto::Direction get_effective_direction(const proto::Media& media) {
-  if (media.endpoint().address() != 0) return media.direction();
-  return is_sending(media.direction()) ? proto::SENDONLY : proto::INACTIVE;
-}
 
 // An answerer sends only if the offerer receives, and the reverse (RFC 3264, section 6.1).
 proto::Direction get_answered_direction(const proto::Media& offer, const proto::Media& answer) {
@@ -167,12 +162,7 @@ bool is_symmetric(const LegFormats& formats) {
 
 // Returns the leg toward the sender of `media`.
 proto::Leg make_leg(const proto::Media& media, const LegFormats& formats, bool rtcp_mux) {
-  proto::Leg leg;
-  if (media.endpoint().address() != 0) {
-    *leg.mutable_remote() = media.endpoint();
-    if (media.has_rtcp_endpoint() && !rtcp_mux) *leg.mutable_remote_rtcp() = media.rtcp_endpoint();
-  }
-  leg.set_rtcp_mux(rtcp_mux);
+  proto::Leg leg = sdp::make_leg(media, rtcp_mux);
   const PayloadFormat* codec = formats.received.find_format(is_voice_codec);
   const PayloadFormat* events = formats.received.find_telephone_event(codec->clock_rate);
   for (const PayloadFormat& format : formats.received) {
@@ -184,7 +174,6 @@ proto::Leg make_leg(const proto::Media& media, const LegFormats& formats, bool r
   }
   if (!is_symmetric(formats)) *leg.mutable_sent_codecs() = sdp::to_proto(formats.sent);
   leg.set_ptime_ms(get_ptime_ms(media));
-  leg.set_direction(get_effective_direction(media));
   return leg;
 }
 
@@ -240,6 +229,16 @@ bool may_need_conversion(const proto::Offer& offer) {
   const auto is_added = [&](const proto::Codec& codec) { return offered.find_same_encoding(codec) == nullptr; };
   return std::ranges::any_of(offer.forwarded_codecs(), is_added) || offer.has_accepted_payload_type() ||
          !offer.accepted_auxiliary_types().empty() || offer.offerer_ptime_ms() != 0 || offer.answerer_ptime_ms() != 0;
+}
+
+bool is_end_to_end(const proto::Offer& offer) {
+  const PayloadFormats offered(offer.media().codecs());
+  const auto has_offered_type = [&](const proto::Codec& codec) {
+    const PayloadFormat* format = offered.find_payload_type(codec.payload_type());
+    return format != nullptr && has_same_encoding(*format, codec);
+  };
+  return !may_need_conversion(offer) && std::ranges::all_of(offer.forwarded_codecs(), has_offered_type) &&
+         offer.forwards_rtcp_mux() == offer.media().rtcp_mux();
 }
 
 proto::Leg make_unanswered_leg(const proto::Offer& offer) {

@@ -16,6 +16,9 @@ constexpr std::size_t kMaxQuotedLength = 60;
 const NameTable<bool Options::*> kFlags = {{"replace-origin", &Options::replaces_origin},
                                            {"replace-sdp-version", &Options::replaces_version},
                                            {"single-codec", &Options::keeps_single_codec},
+                                           {"sdes-off", &Options::removes_keys},
+                                           {"sdes-no", &Options::removes_keys},
+                                           {"sdes-disable", &Options::removes_keys},
                                            {"supports-load-limit", &Options::supports_load_limit},
                                            {"fatal", &Options::is_fatal},
                                            {"pause", &Options::asks_for_pause},
@@ -98,7 +101,6 @@ constexpr auto kSatisfiedFlags = std::to_array<std::string_view>({
     "inject-dtmf",
     "delete-delay-0",
     "drop-traffic-stop",
-    "sdes-",
     "dtls-",
     "pad-crypto",
     "reset",
@@ -180,7 +182,7 @@ Result<> Options::add_flag(std::string_view text) {
   } else if (const auto setting = find_value(kSwitchFlags, name)) {
     this->*setting->first = setting->second;
   } else if (const auto feature = find_value(kRefusedFlags, name)) {
-    refusal = fmt::format("option {:?}: {} is not supported", flag, *feature);
+    refusal = fmt::format("option {:?}: conversion to {} is not supported", flag, *feature);
   } else if (name == "always-transcode") {
     codecs.accepted.push_back({"all"});
   } else if (!is_satisfied(name)) {

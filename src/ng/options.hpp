@@ -61,6 +61,8 @@ struct Options {
   bool replaces_origin = false;
   bool replaces_version = false;
   bool keeps_single_codec = false;
+  // Of the SDP, so that its audio is plain RTP.
+  bool removes_keys = false;
   bool supports_load_limit = false;
   bool is_fatal = false;
   // It turns "stop recording" into "pause recording".

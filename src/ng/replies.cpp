@@ -53,6 +53,13 @@ void add_warnings(const Options& options, const sdp::Description& description, R
   append_warning(options.format_warning(), reply);
   if (!reply.get_object().contains("sdp")) return;
   append_warning(format_list("declined in the SDP", sdp::list_declined_parts(description)), reply);
+  const CodecOptions& codecs = options.codecs;
+  const RtcpMuxOptions& mux = options.rtcp_mux;
+  if (!description.opaque_streams.empty() &&
+      (!codecs.stripped.empty() || !codecs.masked.empty() || !codecs.offered.empty() || options.keeps_single_codec ||
+       mux.offers || mux.accepts || mux.demultiplexes || mux.rejects)) {
+    append_warning("the codec and rtcp-mux options do not apply to opaque streams", reply);
+  }
   append_warning(format_list("codecs that no engine can encode",
                              list_unavailable_codecs(description.audio.codecs(), options.codecs)),
                  reply);

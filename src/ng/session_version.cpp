@@ -31,9 +31,10 @@ sdp::OriginChanges update_session_version(proto::ForwardedVersion& last, const s
   const std::optional<sdp::Origin> origin = find_origin(description);
   if (!origin) return changes;
   const std::uint64_t origin_hash = hash_origin(options.replaces_origin ? sdp::Origin{origin->session} : *origin);
-  // `media` has no endpoint yet, but that never changes.
+  // The endpoint of a pair of legs never changes, so its index stands for it.
+  constexpr sdp::LocalEndpoints kEndpoints{{{{}, 0}, {{}, 1}, {{}, 2}, {{}, 3}}};
   const std::uint64_t content_hash =
-      hash_text(sdp::rewrite_description(description, media, {options.replaces_origin, 0}));
+      hash_text(sdp::rewrite_description(description, media, kEndpoints, {options.replaces_origin, 0}));
   const std::uint64_t own_version = parse_version(*origin);
   std::uint64_t version = own_version;
   if (origin_hash == last.origin_hash()) {

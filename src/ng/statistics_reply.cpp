@@ -2,6 +2,7 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <cmath>
 
+#include "common/call_legs.hpp"
 #include "common/endpoint_proto.hpp"
 #include "ng/replies.hpp"
 #include "records/call_quality.hpp"
@@ -31,6 +32,12 @@ struct Rating {
 
 void set_totals(json::value& target, const Totals& totals) {
   target = {{"packets", totals.packet_count}, {"bytes", totals.byte_count}, {"errors", totals.error_count}};
+}
+
+Totals get_rtp_totals(const control::LegRecord& leg) {
+  if (!leg.statistics) return {};
+  return {leg.statistics->received_packet_count, leg.statistics->received_byte_count,
+          leg.statistics->lost_packet_count};
 }
 
 // Kamailio prints each value into a buffer of 8 bytes, and uses the length that it would have had.
@@ -81,18 +88,26 @@ void add_ratings(const CallSession& session, const control::CallRecord& record, 
   add_rating("highest MOS", highest, "reported at", session.get_creation_time() / 1s + highest.elapsed_s);
 }
 
-void set_media(json::value& target, const proto::Leg& leg, const control::LegRecord& record, std::uint32_t ssrc,
-               const Totals& totals) {
+void set_media(json::value& target, const proto::Leg& leg, const control::LegRecord& record, std::uint32_t ssrc) {
   const Endpoint remote = to_endpoint(leg.remote());
-  target = {
-      {"index", 1}, {"type", "audio"}, {"protocol", "RTP/AVP"}, {"codec", leg.codec().name()}, {"streams", nullptr}};
+  target = {{"index", leg.line_index() + 1},
+            {"type", "audio"},
+            {"protocol", "RTP/AVP"},
+            {"codec", leg.codec().name()},
+            {"streams", nullptr}};
+  if (is_opaque(leg)) {
+    target.at("type") = leg.opaque().media_type();
+    target.at("protocol") = leg.opaque().protocol() == "UDPTL" ? "udptl" : leg.opaque().protocol();
+    target.get_object().erase("codec");
+  }
+  if (!leg.label().empty()) target.get_object()["label"] = leg.label();
   json::value& stream = target.at("streams").emplace_array().emplace_back(nullptr);
   stream = {{"local address", to_string(record.local.address)},
             {"local port", record.local.port},
             {"endpoint", {{"family", "IPv4"}, {"address", to_string(remote.address)}, {"port", remote.port}}},
             {"SSRC", ssrc},
             {"stats", nullptr}};
-  set_totals(stream.at("stats"), totals);
+  set_totals(stream.at("stats"), get_rtp_totals(record));
 }
 
 }  // namespace
@@ -110,13 +125,16 @@ Reply make_statistics_reply(const CallSession& session, const control::CallRecor
   const proto::Dialog* dialog = session.get_connected_dialog();
   Totals rtp;
   Totals rtcp;
-  for (int index = 0; index < session.get_call().legs_size(); ++index) {
-    const dataplane::LegStatistics statistics = record.legs[index].statistics.value_or(dataplane::LegStatistics{});
+  for (const control::LegRecord& leg : record.legs) {
+    const dataplane::LegStatistics statistics = leg.statistics.value_or(dataplane::LegStatistics{});
     rtp.packet_count += statistics.received_packet_count;
     rtp.byte_count += statistics.received_byte_count;
     rtp.error_count += statistics.lost_packet_count;
     rtcp.packet_count += statistics.quality.rtcp_packet_count;
     rtcp.byte_count += statistics.quality.rtcp_byte_count;
+  }
+  const proto::Call& call = session.get_call();
+  for (int index = 0; index < call.legs_size(); ++index) {
     if (has_ratings) add_ratings(session, record, index, reply.at("SSRC").get_object());
     if (dialog == nullptr || dialog->parties(index).tag().empty()) continue;
     json::value& party = reply.at("tags").get_object()[dialog->parties(index).tag()];
@@ -125,9 +143,14 @@ Reply make_statistics_reply(const CallSession& session, const control::CallRecor
              {"in dialogue with", dialog->parties(1 - index).tag()},
              {"medias", nullptr}};
     if (const std::string& label = dialog->parties(index).label(); !label.empty()) party.get_object()["label"] = label;
-    set_media(party.at("medias").emplace_array().emplace_back(nullptr), session.get_call().legs(index),
-              record.legs[index], select_ssrc(record, index),
-              {statistics.received_packet_count, statistics.received_byte_count, statistics.lost_packet_count});
+    json::array& medias = party.at("medias").emplace_array();
+    set_media(medias.emplace_back(nullptr), call.legs(index), record.legs[index], select_ssrc(record, index));
+    for (int extra_index = kFirstExtraLegIndex + index; extra_index < get_leg_count(call); extra_index += 2) {
+      const control::LegRecord& leg = record.legs[extra_index];
+      if (!is_opaque(get_leg(call, extra_index))) continue;
+      set_media(medias.emplace_back(nullptr), get_leg(call, extra_index), leg,
+                leg.statistics ? to_underlying(leg.statistics->quality.remote_ssrc) : 0);
+    }
   }
   set_totals(reply.at("totals").at("RTP"), rtp);
   set_totals(reply.at("totals").at("RTCP"), rtcp);

@@ -1,6 +1,5 @@
 #include "ng/transaction.hpp"
 
-#include "api/call_validation.hpp"
 #include "api/media_commands.hpp"
 #include "ng/declined_sdp.hpp"
 #include "ng/media_commands.hpp"
@@ -17,14 +16,6 @@ constexpr int kMaxAttemptCount = 3;
 constexpr std::uint32_t kDefaultListLimit = 32;
 // A proxy's worker blocks until the reply. The next call on a released endpoint waits for the drain interval instead.
 constexpr bool kWaitsForDrain = false;
-
-Result<> validate_endpoints(const proto::Media& media) {
-  for (const proto::Endpoint* endpoint : {&media.endpoint(), &media.rtcp_endpoint()}) {
-    if (endpoint->address() == 0) continue;
-    if (auto result = api::validate_remote(to_endpoint(*endpoint)); !result) return result;
-  }
-  return {};
-}
 
 }  // namespace
 
@@ -76,6 +67,7 @@ Transaction::Step Transaction::compute_next_step(const control::Response& respon
       (command_.is_initial_offer() && (phase_ == Phase::reading || response.outcome == Outcome::overloaded));
   if (is_new_call && is_refusal(response.outcome)) return make_refusal_reply(command_, response);
   if (phase_ != Phase::reading) return handle_write(response);
+  admits_opaque_streams_ = response.admits_opaque_streams;
   if (response.outcome == Outcome::not_found || response.outcome == Outcome::deleted) return handle_read(nullptr);
   if (response.outcome != Outcome::ok) return make_error_reply(response.message);
   if (update_refusal_) return make_error_reply(*update_refusal_);
@@ -137,9 +129,7 @@ Transaction::Step Transaction::execute_description(CallSession&& session, const 
       sdp::parse_description(command_.sdp, get_forwarded_codecs(session.get_answered_offer(command_)));
   if (!description) return refuse_description("Failed to parse SDP: " + description.error());
   description_ = std::move(*description);
-  if (const auto result = validate_endpoints(description_.audio); !result)
-    return refuse_description("sdp: " + result.error());
-  Result<CommandResult> result = session.apply_command(command_, &description_);
+  Result<CommandResult> result = session.apply_command(command_, &description_, admits_opaque_streams_);
   if (!result) return refuse_description(result.error());
   forwarded_ = std::move(result->forwarded);
   return write_call(std::move(session), record);
@@ -287,7 +277,7 @@ Transaction::Step Transaction::handle_write(const control::Response& response) {
     return control::GetCall{.id = command_.call_id, .includes_statistics = true};
   }
   if (reply_) return std::move(*reply_);
-  if (response.calls.empty() || response.calls.front().legs.size() != kMaxLegCount) {
+  if (response.calls.empty() || response.calls.front().legs.size() < kMaxLegCount) {
     return make_error_reply(kUnknownCallReason);
   }
   return make_description_reply(response.calls.front());
@@ -295,8 +285,11 @@ Transaction::Step Transaction::handle_write(const control::Response& response) {
 
 Reply Transaction::make_description_reply(const control::CallRecord& record) {
   if (command_.options.expects_refusal) return make_error_reply("expect-refusal: the SDP is not refused");
-  set_endpoint(*forwarded_.media.mutable_endpoint(), record.legs[forwarded_.leg_index].local);
-  return make_reply("ok", "sdp", sdp::rewrite_description(description_, forwarded_.media, forwarded_.origin));
+  sdp::LocalEndpoints endpoints{};
+  for (std::size_t index = forwarded_.leg_index; index < record.legs.size(); index += 2)
+    endpoints[index / 2] = record.legs[index].local;
+  return make_reply("ok", "sdp",
+                    sdp::rewrite_description(description_, forwarded_.media, endpoints, forwarded_.origin));
 }
 
 }  // namespace pomona::ng

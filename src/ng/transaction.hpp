@@ -60,6 +60,8 @@ class Transaction {
   bool is_speculating_ = command_.type != Command::Type::query && command_.type != Command::Type::list;
   // The group had no room for the call. The next read fails if that is due to an outage.
   bool is_group_full_ = false;
+  // From the latest read.
+  bool admits_opaque_streams_ = false;
   int attempt_count_ = 0;
   // Why the update of a first offer was refused. That stands if the next read still finds the call.
   std::optional<std::string> update_refusal_;

@@ -1,13 +1,16 @@
 #include "sdp/description.hpp"
 
-#include <span>
-
 #include "sdp/proto_conversion.hpp"
 
 namespace pomona::sdp {
 namespace {
 
 using Lines = std::span<const Line>;
+
+constexpr std::size_t kMaxMediaTypeLength = 32;
+constexpr std::size_t kMaxLabelLength = 256;
+constexpr auto kOpaqueProtocols =
+    std::to_array<std::string_view>({"RTP/AVP", "RTP/AVPF", "RTP/SAVP", "RTP/SAVPF", "UDPTL"});
 
 // The static audio payload types of RFC 3551 that kCodecs does not list.
 constexpr auto kOtherStaticCodecs = std::to_array<CodecInfo>({
@@ -56,10 +59,6 @@ void split_lines(Description& description) {
   }
 }
 
-Lines get_section(const std::vector<Line>& lines, std::uint32_t section_index) {
-  return std::ranges::equal_range(lines, section_index, {}, &Line::section_index);
-}
-
 // Parses "IN IP4 ADDRESS", which is `text` and part of `line`.
 Result<Ipv4Address> parse_connection(const Line& line, std::string_view text) {
   take_word(text);
@@ -89,31 +88,15 @@ proto::Codec* find_format(proto::Media& media, std::optional<std::uint8_t> paylo
   return codec == media.mutable_codecs()->end() ? nullptr : &*codec;
 }
 
-struct MediaLine {
-  explicit MediaLine(std::string_view text) : type(take_word(text)) {
-    std::string_view ports = take_word(text);
-    port = parse_integer<std::uint16_t>(take_field(ports, '/'));
-    protocol = absl::AsciiStrToUpper(std::string(take_word(text)));
-    formats = text;
-  }
+bool is_plain_audio(const MediaLine& line) {
+  return equals_ignoring_case(line.type, "audio") && (line.protocol == "RTP/AVP" || line.protocol == "RTP/AVPF");
+}
 
-  std::string_view type;
-  std::optional<std::uint16_t> port;
-  std::string protocol;
-  std::string_view formats;
-};
-
-Result<> read_media_line(const Line& line, proto::Media& media) {
-  MediaLine fields(line.value);
-  if (!fields.port) return reject_line(line, "MEDIA PORT PROTOCOL FORMATS");
-  if (fields.protocol.ends_with("UDPTL")) return reject_line(line, "RTP audio; T.38 is not supported");
-  if (!equals_ignoring_case(fields.type, "audio")) return reject_line(line, "audio; other media are not supported");
-  if (fields.protocol.find("SAVP") != std::string::npos) return reject_line(line, "plain RTP; SRTP is not supported");
-  if (fields.protocol != "RTP/AVP" && fields.protocol != "RTP/AVPF") return reject_line(line, "RTP/AVP or RTP/AVPF");
+Result<> read_formats(const Line& line, const MediaLine& fields, proto::Media& media) {
+  if (!is_plain_audio(fields)) return reject_line(line, "plain audio, as the offer is");
   media.set_is_avpf(fields.protocol == "RTP/AVPF");
-  media.mutable_endpoint()->set_port(*fields.port);
-  while (!fields.formats.empty()) {
-    const auto payload_type = parse_integer<std::uint8_t>(take_word(fields.formats));
+  for (std::string_view formats = fields.formats; !formats.empty();) {
+    const auto payload_type = parse_integer<std::uint8_t>(take_word(formats));
     if (!payload_type || *payload_type > kMaxPayloadType || media.codecs_size() == kMaxCodecCount) {
       return reject_line(line, fmt::format("a list of at most {} payload types from 0 to 127", kMaxCodecCount));
     }
@@ -176,6 +159,10 @@ Result<> read_attribute(const Line& line, proto::Media& media) {
   if (equals_ignoring_case(line.attribute, "rtcp")) return read_rtcp(line, media);
   if (equals_ignoring_case(line.attribute, "rtcp-mux")) media.set_rtcp_mux(true);
   if (const auto direction = parse_direction(line.attribute)) media.set_direction(*direction);
+  if (equals_ignoring_case(line.attribute, "label") && line.value.size() <= kMaxLabelLength &&
+      std::ranges::all_of(line.value, absl::ascii_isprint)) {
+    media.set_label(std::string(line.value));
+  }
   if (equals_ignoring_case(line.attribute, "ptime")) {
     std::string_view text = line.value;
     const auto ptime_ms = parse_integer<std::uint32_t>(take_field(text, '.'));
@@ -201,18 +188,32 @@ void resolve_unmapped_codecs(const Codecs& offer, proto::Media& media) {
   erase_elements(*media.mutable_codecs(), [](const proto::Codec& codec) { return codec.name().empty(); });
 }
 
-Result<> read_media(Lines session, Lines section, const Codecs& offer, proto::Media& media) {
-  if (auto result = read_media_line(section.front(), media); !result) return result;
+// Reads what all streams have. `read_payload` gets the m= line, before the attributes are read.
+Result<> read_media(const Description& description, std::uint32_t line_index, const auto& read_payload,
+                    proto::Media& media) {
+  const Lines session = description.get_session_lines();
+  const Lines section = description.get_section_lines(line_index);
+  if (section.empty()) return make_error("the description has no m= line with index {}", line_index);
+  const MediaLine fields(section.front().value);
+  if (fields.port.value_or(0) == 0) return reject_line(section.front(), "MEDIA PORT PROTOCOL FORMATS");
+  if (auto result = read_payload(section.front(), fields); !result) return result;
   const Line* connection = find_connection_line(session, section);
   if (connection == nullptr) return reject_line(section.front(), "accompanied by a c= line");
   const Result<Ipv4Address> address = parse_connection(*connection, connection->value);
   if (!address) return tl::make_unexpected(address.error());
-  media.mutable_endpoint()->set_address(to_underlying(*address));
+  set_endpoint(*media.mutable_endpoint(), {*address, *fields.port});
+  media.set_line_index(line_index);
   for (const Lines lines : {session, section}) {
     for (const Line& line : lines) {
+      // The other side of an opaque stream gets only the stream's own a=rtcp-mux.
+      if (media.has_opaque() && line.section_index == 0 && equals_ignoring_case(line.attribute, "rtcp-mux")) continue;
       if (auto result = read_attribute(line, media); !result) return result;
     }
   }
+  return {};
+}
+
+Result<> select_usable_codecs(const Line& media_line, const Codecs& offer, proto::Media& media) {
   resolve_unmapped_codecs(offer, media);
   // With the marker bit, these look like RTCP (RFC 5761, section 4). The relay itself can distinguish 95.
   erase_elements(*media.mutable_codecs(), [&](const proto::Codec& codec) {
@@ -220,38 +221,8 @@ Result<> read_media(Lines session, Lines section, const Codecs& offer, proto::Me
     return codec.payload_type() >= 64 && codec.payload_type() < kFirstDynamicPayloadType;
   });
   if (std::ranges::none_of(media.codecs(), is_voice_codec))
-    return reject_line(section.front(), "a list with a voice codec outside the payload types 64 to 95");
+    return reject_line(media_line, "a list with a voice codec outside the payload types 64 to 95");
   return {};
-}
-
-// Returns the optional feature that `line` offers and the rewriter removes, or an empty string.
-std::string_view find_declined_feature(const Line& line) {
-  constexpr auto kFeatures = std::to_array<std::pair<std::string_view, std::string_view>>({
-      {"crypto", "SRTP (a=crypto)"},
-      {"fingerprint", "DTLS-SRTP (a=fingerprint)"},
-      {"zrtp-hash", "ZRTP (a=zrtp-hash)"},
-      {"key-mgmt", "MIKEY (a=key-mgmt)"},
-      {"pcfg", "capability negotiation (a=pcfg)"},
-      {"ice-ufrag", "ICE (a=ice-ufrag)"},
-      {"candidate", "ICE (a=candidate)"},
-      {"altc", "alternative addresses (a=altc)"},
-  });
-  if (line.type == 'k') return "encryption (k=)";
-  const auto entry = std::ranges::find_if(
-      kFeatures, [&](const auto& feature) { return equals_ignoring_case(line.attribute, feature.first); });
-  return entry != kFeatures.end() ? entry->second : "";
-}
-
-std::vector<std::uint8_t> list_removed_payload_types(const Line& media_line, const proto::Media& media) {
-  std::vector<std::uint8_t> payload_types;
-  for (std::string_view formats = MediaLine(media_line.value).formats; !formats.empty();) {
-    const std::uint8_t payload_type = parse_integer<std::uint8_t>(take_word(formats)).value_or(0);
-    if (std::ranges::count(media.codecs(), payload_type, &proto::Codec::payload_type) == 0 &&
-        std::ranges::count(payload_types, payload_type) == 0) {
-      payload_types.push_back(payload_type);
-    }
-  }
-  return payload_types;
 }
 
 }  // namespace
@@ -262,41 +233,98 @@ Result<Description> parse_description(std::string_view text, const Codecs& offer
   }
   Description description{.text = text};
   split_lines(description);
-  const std::uint32_t section_count = description.lines.empty() ? 0 : description.lines.back().section_index;
-  if (section_count == 0) return make_error("{:?} has no m= line", text.substr(0, 40));
+  // A session may start without streams (RFC 3264, section 5).
+  if (description.get_line_count() == 0 && std::ranges::count(description.lines, 't', &Line::type) == 0)
+    return make_error("{:?} has no m= line", text.substr(0, 40));
   std::optional<std::string> first_error;
-  for (std::uint32_t index = 1; index <= section_count; ++index) {
-    const Lines section = get_section(description.lines, index);
-    if (MediaLine(section.front().value).port == 0) continue;
-    const Result<> result = read_media(get_section(description.lines, 0), section, offered, description.audio);
-    if (result) {
-      description.audio_section_index = index;
+  bool has_opaque_stream = false;
+  for (std::uint32_t index = 0; index < description.get_line_count(); ++index) {
+    const MediaLine line = description.get_media_line(index);
+    if (line.port == 0) continue;
+    const bool is_plain = is_plain_audio(line);
+    Result<proto::Media> media =
+        is_plain ? read_audio(description, index, offered) : read_opaque_stream(description, index);
+    if (media && is_plain) {
+      description.audio = std::move(*media);
       return description;
     }
-    description.audio.Clear();
-    if (!first_error) first_error = result.error();
+    if (!media && (!first_error || is_plain)) first_error = media.error();
+    has_opaque_stream = has_opaque_stream || media;
   }
-  if (first_error) return tl::make_unexpected(*first_error);
+  if (first_error && !has_opaque_stream) return tl::make_unexpected(*first_error);
   return description;
 }
 
-std::vector<std::string> list_declined_parts(const Description& description) {
-  std::vector<std::string> parts;
-  const auto add_part = [&](std::string_view part) {
-    if (!part.empty() && std::ranges::count(parts, part) == 0) parts.emplace_back(part);
-  };
-  for (const Line& line : description.lines) {
-    const bool is_carried = line.section_index == 0 || line.section_index == description.audio_section_index;
-    if (line.type != 'm') {
-      if (is_carried) add_part(find_declined_feature(line));
-    } else if (!is_carried) {
-      if (MediaLine(line.value).port != 0) add_part(fmt::format("the stream {:?}", line.value.substr(0, 40)));
-    } else if (const auto types = list_removed_payload_types(line, description.audio); !types.empty()) {
-      add_part(fmt::format("the payload types {} (from 64 to 95, or without a=rtpmap)", fmt::join(types, " ")));
+Result<proto::Media> read_audio(const Description& description, std::uint32_t line_index, const Codecs& offered) {
+  proto::Media media;
+  return read_media(
+             description, line_index,
+             [&](const Line& line, const MediaLine& fields) { return read_formats(line, fields, media); }, media)
+      .and_then([&] { return select_usable_codecs(description.get_section_lines(line_index).front(), offered, media); })
+      .map([&] { return std::move(media); });
+}
+
+Result<proto::Media> read_opaque_stream(const Description& description, std::uint32_t line_index) {
+  proto::Media media;
+  const auto read_protocol = [&](const Line& line, const MediaLine& fields) -> Result<> {
+    if (std::ranges::count(kOpaqueProtocols, fields.protocol) == 0) {
+      return reject_line(line, fmt::format("on one of {}{}", fmt::join(kOpaqueProtocols, ", "),
+                                           is_srtp(fields.protocol) ? "; DTLS-SRTP is not supported" : ""));
     }
+    if (is_srtp(fields.protocol) && !has_keys(description, line_index))
+      return reject_line(line, "accompanied by a=crypto, without which SRTP is not supported");
+    if (fields.has_port_count || fields.formats.empty() || fields.type.size() > kMaxMediaTypeLength ||
+        !std::ranges::all_of(fields.type, absl::ascii_isalnum))
+      return reject_line(line, "MEDIA PORT PROTOCOL FORMATS with a single port");
+    media.mutable_opaque()->set_media_type(absl::AsciiStrToLower(std::string(fields.type)));
+    media.mutable_opaque()->set_protocol(fields.protocol);
+    // It has no RTCP, so it needs no second port.
+    media.set_rtcp_mux(fields.protocol == "UDPTL");
+    return {};
+  };
+  return read_media(description, line_index, read_protocol, media).map([&] { return std::move(media); });
+}
+
+bool has_keys(const Description& description, std::uint32_t line_index) {
+  return std::ranges::any_of(description.get_section_lines(line_index),
+                             [](const Line& line) { return equals_ignoring_case(line.attribute, "crypto"); });
+}
+
+MediaLine::MediaLine(std::string_view value) : text(value), type(take_word(value)) {
+  std::string_view ports = take_word(value);
+  port = parse_integer<std::uint16_t>(take_field(ports, '/'));
+  has_port_count = !ports.empty() && ports != "1";
+  protocol = absl::AsciiStrToUpper(std::string(take_word(value)));
+  formats = trim_whitespace(value);
+}
+
+const proto::Media* Description::find_opaque_stream(std::uint32_t line_index) const {
+  const auto stream = std::ranges::find(opaque_streams, line_index, &proto::Media::line_index);
+  return stream != opaque_streams.end() ? &*stream : nullptr;
+}
+
+std::string get_stream_name(const proto::OpaqueStream& stream) {
+  if (is_srtp(stream.protocol())) return "SRTP";
+  return stream.protocol() == "UDPTL" ? "T.38" : "a stream of " + stream.media_type();
+}
+
+proto::Direction get_effective_direction(const proto::Media& media) {
+  if (media.endpoint().address() != 0) return media.direction();
+  const bool is_sending = media.direction() == proto::SENDRECV || media.direction() == proto::SENDONLY;
+  return is_sending ? proto::SENDONLY : proto::INACTIVE;
+}
+
+proto::Leg make_leg(const proto::Media& media, bool rtcp_mux) {
+  proto::Leg leg;
+  if (media.endpoint().address() != 0) {
+    *leg.mutable_remote() = media.endpoint();
+    if (media.has_rtcp_endpoint() && !rtcp_mux) *leg.mutable_remote_rtcp() = media.rtcp_endpoint();
   }
-  if (description.has_further_description) add_part("a further description in the same body");
-  return parts;
+  leg.set_rtcp_mux(rtcp_mux);
+  leg.set_direction(get_effective_direction(media));
+  if (!media.label().empty()) leg.set_label(media.label());
+  leg.set_line_index(media.line_index());
+  return leg;
 }
 
 std::optional<proto::Direction> parse_direction(std::string_view attribute) {

@@ -7,44 +7,30 @@
 namespace pomona::sdp {
 namespace {
 
-// Attributes that are generated anew, or that would be false for a stream that the relay terminates.
-constexpr auto kRemovedAttributes = std::to_array<std::string_view>({"rtpmap",
-                                                                     "fmtp",
-                                                                     "rtcp",
-                                                                     "rtcp-mux",
-                                                                     "rtcp-mux-only",
-                                                                     "ssrc",
-                                                                     "ssrc-group",
-                                                                     "group",
-                                                                     "altc",
-                                                                     "source-filter",
-                                                                     "candidate",
-                                                                     "remote-candidates",
-                                                                     "end-of-candidates",
-                                                                     "crypto",
-                                                                     "fingerprint",
-                                                                     "setup",
-                                                                     "tls-id",
-                                                                     "zrtp-hash",
-                                                                     "key-mgmt",
-                                                                     "tcap",
-                                                                     "acap",
-                                                                     "pcfg",
-                                                                     "acfg"});
+// Attributes that are generated anew, or that would be false for any stream through the relay.
+constexpr auto kTransportAttributes = std::to_array<std::string_view>(
+    {"rtcp", "group", "altc", "source-filter", "candidate", "remote-candidates", "end-of-candidates", "fingerprint",
+     "setup", "tls-id", "zrtp-hash", "key-mgmt", "tcap", "acap", "pcfg", "acfg"});
+// Likewise, for a stream that the relay terminates.
+constexpr auto kRtpAttributes =
+    std::to_array<std::string_view>({"rtpmap", "fmtp", "rtcp-mux", "rtcp-mux-only", "ssrc", "ssrc-group"});
 
-bool is_removed_attribute(std::string_view name) {
-  return name.starts_with("ice-") || parse_direction(name) ||
-         std::ranges::any_of(kRemovedAttributes, [name](auto removed) { return equals_ignoring_case(name, removed); });
+bool is_listed(std::string_view name, const auto& names) {
+  return std::ranges::any_of(names, [name](std::string_view other) { return equals_ignoring_case(name, other); });
+}
+
+bool is_transport_attribute(std::string_view name) {
+  return name.starts_with("ice-") || parse_direction(name) || is_listed(name, kTransportAttributes);
 }
 
 class Writer {
  public:
-  Writer(const proto::Media& audio, const OriginChanges& origin)
-      : audio_(audio), address_(to_string(to_endpoint(audio.endpoint()).address)), origin_(origin) {}
+  Writer(const proto::Media& audio, bool keeps_keys, Endpoint endpoint, const OriginChanges& origin)
+      : audio_(audio), keeps_keys_(keeps_keys), endpoint_(endpoint), origin_(origin) {}
 
   std::string get_text() const { return fmt::to_string(buffer_); }
 
-  // Writes a line of the session level or of the carried stream.
+  // Writes a line of the session level or of the plain audio.
   void rewrite_line(const Line& line) {
     switch (line.type) {
       case 'm':
@@ -56,10 +42,7 @@ class Writer {
       case 'k':
         return;
       case 'a':
-        if (!is_removed_attribute(line.attribute) &&
-            (audio_.ptime_ms() == 0 || !equals_ignoring_case(line.attribute, "ptime"))) {
-          write_line("a=", line.attribute, line.value.empty() ? "" : ":", line.value);
-        }
+        if (keeps_audio_attribute(line)) write_attribute(line);
         return;
       default:
         write_line(std::string_view(&line.type, 1), "=", line.type == 's' && line.value.empty() ? "-" : line.value);
@@ -74,6 +57,23 @@ class Writer {
     const std::string_view type = take_word(text);
     take_word(text);
     write_line("m=", type, " 0", text);
+  }
+
+  // Its own c= line replaces any that it had, because each pair of legs may have another virtual IP.
+  void rewrite_opaque_section(std::span<const Line> lines, const proto::Media& stream, Endpoint endpoint) {
+    std::string_view text = lines.front().value;
+    const std::string_view type = take_word(text);
+    take_word(text);
+    write_line("m=", type, " ", endpoint.port, text);
+    for (const Line& line : lines) {
+      if (line.type == 'i') rewrite_line(line);
+    }
+    write_line("c=IN IP4 ", to_string(endpoint.address));
+    for (const Line& line : lines) {
+      if (line.type == 'b') rewrite_line(line);
+      if (line.type == 'a' && !is_transport_attribute(line.attribute)) write_attribute(line);
+    }
+    write_line("a=", kDirectionNames.at(get_effective_direction(stream)));
   }
 
   void write_audio_attributes() {
@@ -95,6 +95,16 @@ class Writer {
   }
   void write_line(const auto&... values) { append_values(values..., "\r\n"); }
 
+  void write_attribute(const Line& line) {
+    write_line("a=", line.attribute, line.value.empty() ? "" : ":", line.value);
+  }
+
+  bool keeps_audio_attribute(const Line& line) const {
+    if (equals_ignoring_case(line.attribute, "crypto")) return keeps_keys_ && line.section_index != 0;
+    if (equals_ignoring_case(line.attribute, "ptime")) return audio_.ptime_ms() == 0;
+    return !is_listed(line.attribute, kRtpAttributes) && !is_transport_attribute(line.attribute);
+  }
+
   void write_origin_line(std::string_view text) {
     if (!origin_.replaces_address && !origin_.version) return write_line("o=", text);
     const Origin origin = parse_origin(text);
@@ -104,13 +114,15 @@ class Writer {
   }
 
   void write_media_line() {
-    append_values("m=audio ", audio_.endpoint().port(), audio_.is_avpf() ? " RTP/AVPF" : " RTP/AVP");
+    append_values("m=audio ", endpoint_.port, audio_.is_avpf() ? " RTP/AVPF" : " RTP/AVP");
     for (const proto::Codec& codec : audio_.codecs()) append_values(" ", codec.payload_type());
     write_line();
   }
 
   const proto::Media& audio_;
-  std::string address_;
+  bool keeps_keys_;
+  Endpoint endpoint_;
+  std::string address_ = to_string(endpoint_.address);
   OriginChanges origin_;
   fmt::memory_buffer buffer_;
 };
@@ -118,17 +130,19 @@ class Writer {
 }  // namespace
 
 std::string rewrite_description(const Description& description, const proto::Media& audio,
-                                const OriginChanges& origin) {
-  Writer writer(audio, origin);
-  const std::vector<Line>& lines = description.lines;
-  for (auto line = lines.begin(); line != lines.end(); ++line) {
-    if (line->section_index != 0 && line->section_index != description.audio_section_index) {
-      writer.disable_line(*line);
-      continue;
+                                const LocalEndpoints& endpoints, const OriginChanges& origin) {
+  Writer writer(audio, description.keeps_audio_keys, endpoints[0], origin);
+  for (const Line& line : description.get_session_lines()) writer.rewrite_line(line);
+  for (std::uint32_t index = 0; index < description.get_line_count(); ++index) {
+    const std::span<const Line> lines = description.get_section_lines(index);
+    if (description.is_audio_line(index)) {
+      for (const Line& line : lines) writer.rewrite_line(line);
+      writer.write_audio_attributes();
+    } else if (const proto::Media* stream = description.find_opaque_stream(index)) {
+      writer.rewrite_opaque_section(lines, *stream, endpoints.at(stream->pair_index()));
+    } else {
+      for (const Line& line : lines) writer.disable_line(line);
     }
-    writer.rewrite_line(*line);
-    const bool ends_section = line + 1 == lines.end() || line[1].type == 'm';
-    if (ends_section && line->section_index != 0) writer.write_audio_attributes();
   }
   return writer.get_text();
 }

@@ -38,8 +38,8 @@ TEST_F(OpaqueStreamApi, AddsAndRemovesAStream) {
 }
 
 TEST_F(OpaqueStreamApi, FirstStreamBecomesRtpOnceItHasCodecs) {
-  const auto call = patch_call(R"({"legs": [{"opaque": null, "codec": "PCMA"}, {"opaque": null, "codec": "PCMU"}]})");
-  EXPECT_EQ(call.at("engine"), "engine-0");
+  patch_call(R"({"legs": [{"opaque": null, "codec": "PCMA"}, {"opaque": null, "codec": "PCMU"}]})");
+  EXPECT_TRUE(backend.is_pinned("a"));
   EXPECT_EQ(patch_call(R"({"legs": [{"opaque": "image"}, {"opaque": "image"}]})").at("engine"), nullptr);
   EXPECT_EQ(patch_call(R"({"legs": [{"opaque": null}, {"opaque": null}]})").at_pointer("/legs/0/codec"), "PCMA");
 }
@@ -52,6 +52,7 @@ TEST_F(OpaqueStreamApi, ErrorsNameTheFieldAndTheCause) {
            {R"({"legs": [{"playback": {"file": "a.wav"}}]})", "playback and digits are impossible"},
            {R"({"legs": [{"opaque": null}]})", "legs[0].codec: required"},
            {R"({"legs": [{"opaque": null, "codec": "PCMU"}]})", "legs[1].opaque: legs[0] must be opaque too"},
+           {R"({"legs": [{"opaque": "text"}]})", "with the same media type"},
            {R"({"legs": [{"opaque": true}]})", "legs[0].opaque: true is not one of audio, video"},
            {R"({"legs": [{}, {}, {"remote": "198.18.0.10:1"}]})", "legs[2].opaque: required"},
            {R"({"legs": [{}, {}, {"remote": "198.18.0.10:1", "opaque": "text"}]})", "legs[3] must be opaque too"},

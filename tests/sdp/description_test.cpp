@@ -28,9 +28,8 @@ std::string edit_offer(const std::string& old_text, const std::string& new_text)
 
 std::string rewrite_text(const std::string& text, bool replaces_origin = false) {
   const Description description = parse_description(text).value();
-  proto::Media audio = description.audio;
-  set_endpoint(*audio.mutable_endpoint(), *parse_endpoint("198.18.1.1:20000"));
-  return absl::StrReplaceAll(rewrite_description(description, audio, {replaces_origin}),
+  const LocalEndpoints endpoints{*parse_endpoint("198.18.1.1:20000")};
+  return absl::StrReplaceAll(rewrite_description(description, description.audio, endpoints, {replaces_origin}),
                              {{"\r\n", "\n"}, {"\n", "bare LF"}});
 }
 
@@ -86,9 +85,9 @@ TEST(Description, MediaLevelOverridesSessionLevel) {
 TEST(Description, RefusalsNameLineAndCause) {
   for (const auto& [text, expected_message] : std::vector<std::pair<std::string, std::string>>{
            {"hello", R"("hello" has no m= line)"},
-           {edit_offer("RTP/AVP", "RTP/SAVP"), R"(m="audio 4000 RTP/SAVP 9 18 101" is not plain RTP; SRTP is not)"},
+           {edit_offer("RTP/AVP", "RTP/SAVP"), R"(m="audio 4000 RTP/SAVP 9 18 101" is not accompanied by a=crypto)"},
            {edit_offer("RTP/AVP", "UDP/TLS/RTP/SAVPF"), "SRTP is not supported"},
-           {edit_offer("RTP/AVP", "TCP/RTP/AVP"), "is not RTP/AVP or RTP/AVPF"},
+           {edit_offer("RTP/AVP", "TCP/RTP/AVP"), "is not on one of RTP/AVP, RTP/AVPF"},
            {edit_offer("c=IN IP4 192.0.2.1", "c=IN IP6 2001:db8::1"), "IPv6 is not supported"},
            {edit_offer("c=IN IP4 192.0.2.1", "c=IN IP4 sbc.example"), R"(c="IN IP4 sbc.example" is not)"},
            {edit_offer("c=IN IP4 192.0.2.1\n", ""), "c= line"},
@@ -96,8 +95,8 @@ TEST(Description, RefusalsNameLineAndCause) {
            {edit_offer("9 18 101", "128"), "payload types from 0 to 127"},
            {edit_offer("9 18 101", "101 13"), "voice codec"},
            {edit_offer("event/8000", "event/0"), R"(a=rtpmap:"101 telephone-event/0" is not)"},
-           {kSession + "m=audio 0 RTP/AVP 0\nm=image 4002 udptl t38\n", "T.38 is not supported"},
-           {kSession + "m=video 4002 RTP/AVP 96\n", "other media are not supported"},
+           {edit_offer("9 18 101", "101") + "m=video 4002/2 RTP/AVP 96\n", "voice codec"},
+           {kSession + "m=video 4002/2 RTP/AVP 96\n", "with a single port"},
            {kOffer + std::string(kMaxDescriptionSize, '\n'), "above the limit of 16384"}}) {
     EXPECT_THAT(describe_audio(text), HasSubstr(expected_message));
   }

@@ -25,7 +25,8 @@ def make_refused_sdp(phone: Phone) -> str:
 
 
 def make_fax_sdp(phone: Phone, port: int) -> str:
-    return phone.make_sdp().partition("m=audio")[0] + f"m=image {port} udptl t38\r\n"
+    """The relay refuses T.38 over TCP."""
+    return phone.make_sdp().partition("m=audio")[0] + f"m=image {port} tcp t38\r\n"
 
 
 def start_call(cluster: Cluster, sdp: str | None = None) -> tuple[Phone, Phone]:

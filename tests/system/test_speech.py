@@ -46,6 +46,11 @@ FORWARDED_CODECS = [PCMA, Codec("gsm", "GSM"), Codec("g726", "G726-32"), Codec("
                     Codec("codec2", "CODEC2"), Codec("mpa", "MPA", 48000, 2), Codec("aptx", "aptx", 48000, 2)]
 
 
+def write_speech(path: Path) -> None:
+    subprocess.run(["ffmpeg", "-loglevel", "error", "-f", "lavfi", "-i", f"flite=voice=slt:text={TEXT}", path],
+                   check=True)
+
+
 def measure_envelope(path: Path) -> list[float]:
     """Returns the level of the 50 ms from each frame on, which even a vocoder preserves."""
     samples = array.array("h", subprocess.check_output(
@@ -68,13 +73,13 @@ def check_speech(received: list[float], sent: list[float], description: str, max
 
 
 def start_baresip(stack: ExitStack, cluster: Cluster, directory: Path, port: int, user: str, codec: Codec,
-                  speech_path: Path, *options: str) -> None:
+                  speech_path: Path, *options: str, uses_srtp: bool = False) -> None:
     """It sends the speech, and writes what it decodes to `directory`."""
     address = cluster.description["client_address"]
     directory.mkdir()
     subprocess.run(["ffmpeg", "-loglevel", "error", "-i", speech_path, "-ar", str(codec.sample_rate), "-ac",
                     str(codec.channel_count), "-bitexact", directory / "speech.wav"], check=True)
-    modules = "".join(f"module {name}.so\n" for name in (codec.module, "aufile", "aubridge", "sndfile"))
+    modules = "".join(f"module {name}.so\n" for name in (codec.module, "aufile", "aubridge", "sndfile", "srtp"))
     (directory / "config").write_text(
         f"sip_listen {address}:{port}\nnet_interface {address}\nrtp_ports {8 * port}-{8 * port + 10}\n"
         f"audio_source aufile,{directory}/speech.wav\naudio_player aubridge,output\naudio_alert aubridge,alert\n"
@@ -82,15 +87,14 @@ def start_baresip(stack: ExitStack, cluster: Cluster, directory: Path, port: int
         "module_tmp account.so\nmodule_app menu.so\n")
     (directory / "accounts").write_text(
         f'<sip:{user}@{address}>;regint=0;answermode=auto;outbound="sip:{address}:{PROXY_PORT}";'
-        f"audio_codecs={codec.name}/{codec.sample_rate}/{codec.channel_count}\n")
+        f"audio_codecs={codec.name}/{codec.sample_rate}/{codec.channel_count}"
+        f"{';mediaenc=srtp-mand' if uses_srtp else ''}\n")
     stack.enter_context(run_client_process(cluster, directory.name, "baresip", "-4", "-f", directory, *options))
 
 
 def test_speech_arrives_in_each_codec_across_two_crashes(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster(NATIVE_SCENARIO, network="xdp", has_client=True)
-    speech_path = tmp_path / "speech.wav"
-    subprocess.run(["ffmpeg", "-loglevel", "error", "-f", "lavfi", "-i", f"flite=voice=slt:text={TEXT}", speech_path],
-                   check=True)
+    write_speech(speech_path := tmp_path / "speech.wav")
     config_path = tmp_path / "kamailio.cfg"
     config_path.write_text(re.sub(r'(\$rU == "transcode"\) \$avp\(pomona_flags\) = ")', r"\1record-call=on ",
                                   CONFIG_PATH.read_text())
