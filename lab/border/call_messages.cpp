@@ -61,7 +61,7 @@ std::string format_setup_body(const PlannedCall& call, std::span<const Endpoint>
   return fmt::format(R"({{"legs":[{}],"service":{{"type":"{}"{}{}}},"cost":{},"priority":"{}","request_order":{}}})",
                      legs, endpoints.size() == 1 ? "echo" : "bridge", parameters,
                      profile.is_recorded ? R"(,"record":true)" : "", profile.cost,
-                     call.is_emergency ? "emergency" : "normal", request_order);
+                     call.profile.is_emergency ? "emergency" : "normal", request_order);
 }
 
 std::optional<CallAnswer> parse_call_answer(std::string_view body) try {

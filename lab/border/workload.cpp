@@ -77,8 +77,8 @@ PlannedCall Workload::draw_call(TimePoint wrap_origin, std::optional<double> mea
        .irregularities = mix.irregularities,
        .is_forwarded = plan_.scenario.cluster.engine_type == EngineType::native || mix.is_direct(),
        .is_direct = mix.is_direct(),
-       .is_recorded = mix.record},
-      mix.priority == Priority::emergency};
+       .is_recorded = mix.record,
+       .is_emergency = mix.priority == Priority::emergency}};
   if (!mix.peer_codec.empty()) call.profile.peer_codec_index = sdp::find_codec(mix.peer_codec) - sdp::kCodecs.data();
   call.group_index = select_group(plan_, border_, call.profile.call);
   if (mean_hold_time_s) {

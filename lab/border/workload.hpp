@@ -10,7 +10,6 @@ namespace pomona::lab {
 
 struct PlannedCall {
   CallProfile profile;
-  bool is_emergency = false;
   // Unset: the call never ends.
   std::optional<Duration> hold_time;
   std::uint32_t group_index = 0;

@@ -20,11 +20,12 @@ static Ipv4Address tag_invoke(json::value_to_tag<Ipv4Address> /*tag*/, const jso
 namespace pomona::lab {
 
 BOOST_DESCRIBE_ENUM(NetworkType, segment, xdp)
-BOOST_DESCRIBE_ENUM(ProcessAction, stop, resume, restart, reboot, replace_disk, stop_media, resume_media)
+BOOST_DESCRIBE_ENUM(ProcessAction, stop, resume, restart, reboot, replace_disk, stop_media, resume_media,
+                    throttle_control)
 BOOST_DESCRIBE_ENUM(LinkDirection, both, to_peer)
 BOOST_DESCRIBE_ENUM(FaultNetwork, both, control, media)
 BOOST_DESCRIBE_ENUM(FaultAction, kill, restart, pause, isolate, cut_link, drop_announcements, stall_media, impair,
-                    drain, switchover)
+                    starve, drain, switchover)
 BOOST_DESCRIBE_ENUM(TargetType, active, standby, spare, relay, engine, busiest_engine, random_engine, segment,
                     border_controller, control_network, witness)
 
@@ -37,12 +38,13 @@ BOOST_DESCRIBE_STRUCT(Progress, (),
 BOOST_DESCRIBE_STRUCT(Impairment, (), (loss, duplicate, reorder, delay_ms))
 BOOST_DESCRIBE_STRUCT(LinkRule, (), (source, destination, is_arp_only, impairment, reorder_delay_ms))
 BOOST_DESCRIBE_STRUCT(ProxyRule, (), (source, destination, impairment, reorder_delay_ms))
-BOOST_DESCRIBE_STRUCT(ProcessRequest, (), (node_name, action))
+BOOST_DESCRIBE_STRUCT(ProcessRequest, (), (node_name, action, period_ms))
 BOOST_DESCRIBE_STRUCT(ProcessStatus, (), (node_name, pid, cpu_time_s, peak_rss_mib, exit_report))
 BOOST_DESCRIBE_STRUCT(RecordRequest, (), (file_name, offset))
 BOOST_DESCRIBE_STRUCT(FaultTarget, (), (type, index))
 BOOST_DESCRIBE_STRUCT(Fault, (),
-                      (action, target, group, duration_s, peer, direction, network, impairment, reboot, replace_disk))
+                      (action, target, group, duration_s, peer, direction, network, impairment, period_ms, reboot,
+                       replace_disk))
 
 template <typename Value>
 std::string encode_json(const Value& value) {

@@ -13,11 +13,22 @@ struct ProxyRule {
   double reorder_delay_ms = 40;
 };
 
-enum class ProcessAction : std::uint8_t { stop, resume, restart, reboot, replace_disk, stop_media, resume_media };
+enum class ProcessAction : std::uint8_t {
+  stop,
+  resume,
+  restart,
+  reboot,
+  replace_disk,
+  stop_media,
+  resume_media,
+  throttle_control
+};
 
 struct ProcessRequest {
   std::string node_name;
   ProcessAction action{};
+  // For throttle_control: see Fault::period_ms. 0 ends the throttling.
+  double period_ms = 0;
 };
 
 struct ProcessStatus {

@@ -206,6 +206,8 @@ void add_fault_command(CLI::App& program, Arguments& arguments) {
       ->check(fraction);
   command.add_option("--delay-ms", fault.impairment.delay_ms, "impair: delay of every packet")
       ->check(make_range_validator(0, 60'000));
+  command.add_option("--period-ms", fault.period_ms, "starve: the control thread runs for a quarter of each period")
+      ->check(make_range_validator(1, 1000));
   command.callback([&] {
     fault.direction = arguments.direction == "both" ? LinkDirection::both : LinkDirection::to_peer;
     arguments.exit_code = send_fault(arguments.lab.state_directory, fault);

@@ -23,10 +23,6 @@
 namespace pomona::lab {
 namespace {
 
-constexpr std::size_t kMaxRealTimeEnginesPerCore = 3;
-// At the rates that veth can carry, engines are almost idle.
-constexpr std::size_t kMaxRealTimeVethEnginesPerCore = 8;
-
 // Forwarded packets, with all nodes on one machine. See "Scenario files on veth" in journal/af-xdp.md.
 constexpr double kScaledVethPacketsPerS = 50'000;
 
@@ -157,11 +153,7 @@ LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
   ::setpriority(PRIO_PROCESS, 0, std::min(-10, ::getpriority(PRIO_PROCESS, 0)));
   // A kernel that packs ordinary threads onto few vCPUs lets them wait for over 100 ms while others are idle. With few
   // cores, real-time threads would instead wait for each other's time slices. See journal/scheduling.md.
-  const std::size_t engines_per_core =
-      options.network == NetworkType::xdp ? kMaxRealTimeVethEnginesPerCore : kMaxRealTimeEnginesPerCore;
-  if (plan_.settings.core_count >= plan_.engines.size() / engines_per_core) {
-    request_real_time_scheduling(plan_.settings.core_count);
-  }
+  request_real_time_scheduling(plan_.settings.core_count);
   proxy_.emplace();
   if (options.network == NetworkType::xdp) {
     expose_endpoints();

@@ -37,7 +37,7 @@ struct ThreadBudget {
 // These two shares leave idle time in each thread, so that it can catch up after a stall. See journal/shared-memory.md.
 constexpr ThreadBudget kRelayBudget{1'500'000, 0.25};
 constexpr ThreadBudget kSegmentBudget{750'000, 0.5};
-constexpr ThreadBudget kFeederBudget{375'000, 0.5};
+constexpr ThreadBudget kFeederBudget{250'000, 0.5};
 constexpr ThreadBudget kBorderBudget{1'500'000, 0.4};
 constexpr ThreadBudget kEngineBudget{1'000'000, 0.3};
 // Each engine of a group costs its segment some 700 datagrams/s, however few packets they carry.

@@ -159,6 +159,10 @@ void Supervisor::control_process(const ProcessRequest& request) {
       return node.processes.back().send_signal(SIGSTOP);
     case ProcessAction::resume_media:
       return node.processes.back().send_signal(SIGCONT);
+    case ProcessAction::throttle_control:
+      node.control_throttle.reset();
+      if (request.period_ms == 0) return;
+      node.control_throttle.emplace(node.processes.back().get_pid(), "control", from_milliseconds(request.period_ms));
   }
 }
 

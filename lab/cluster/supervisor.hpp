@@ -6,6 +6,7 @@
 #include "lab/channel/channel.hpp"
 #include "lab/cluster/errors.hpp"
 #include "lab/cluster/process.hpp"
+#include "lab/process/thread_throttle.hpp"
 #include "lab/proxy/fault_proxy.hpp"
 
 namespace pomona::lab {
@@ -31,6 +32,8 @@ class Supervisor {
     // Empty unless the node is a voter.
     std::filesystem::path state_directory;
     std::list<ChildProcess> processes;
+    // It ends by itself when its process does.
+    std::optional<ThreadThrottle> control_throttle;
 
     void restart_processes();
     // Restarts the processes with an empty runtime directory.

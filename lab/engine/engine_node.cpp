@@ -89,10 +89,7 @@ class EngineNode final : public Node {
 
 std::unique_ptr<Node> make_engine_node(const ClusterPlan& plan, std::uint32_t index) {
   const EnginePlan& node = plan.engines.at(index);
-  const engine::RuntimeOptions options = make_runtime_options(plan, node);
-  // Engines that share cores run briefly, and one that waits in a run queue is declared down. See journal/fleet.md.
-  if (options.runs_loop_on_media_thread) request_real_time_scheduling(plan.settings.core_count);
-  return std::make_unique<EngineNode>(plan, node, options);
+  return std::make_unique<EngineNode>(plan, node, make_runtime_options(plan, node));
 }
 
 }  // namespace pomona::lab

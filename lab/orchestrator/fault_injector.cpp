@@ -95,6 +95,8 @@ void FaultInjector::update_fault(const AppliedFault& applied) {
   for (const NodePlan* node : applied.targets) {
     if (applied.fault.action == FaultAction::stall_media) {
       update_media_stall(*node);
+    } else if (applied.fault.action == FaultAction::starve) {
+      update_starvation(*node);
     } else {
       update_process(*node);
     }
@@ -137,6 +139,16 @@ void FaultInjector::update_media_stall(const NodePlan& engine) {
     return send_node_command(engine, Command::set_media_stalled, encode_json(is_stalled));
   if (!is_stopped(engine))
     control_process(engine, is_stalled ? ProcessAction::stop_media : ProcessAction::resume_media);
+}
+
+void FaultInjector::update_starvation(const NodePlan& relay) {
+  ProcessRequest request{relay.name, ProcessAction::throttle_control};
+  for (const AppliedFault& applied : faults_) {
+    if (applied.fault.action == FaultAction::starve && is_active_on(applied, relay)) {
+      request.period_ms = applied.fault.period_ms;
+    }
+  }
+  send_command(client_.get_supervisor(relay.host_index), Command::control_process, encode_json(request));
 }
 
 void FaultInjector::update_network() {

@@ -40,6 +40,7 @@ class FaultInjector {
   void restart_node(const NodePlan& node, ProcessAction action);
   void update_process(const NodePlan& node);
   void update_media_stall(const NodePlan& engine);
+  void update_starvation(const NodePlan& relay);
   void update_network();
   void send_operator_commands(const AppliedFault& applied);
   void send_operator_command(std::uint32_t group, const std::string& path, TimePoint deadline);

@@ -11,7 +11,7 @@ constexpr Duration kObservationDelay = 1s;
 bool is_explained_by(const ObservedFailover& failover, const AppliedFault& applied) {
   const FaultAction action = applied.fault.action;
   if (action == FaultAction::impair && applied.fault.max_evacuation_ms == 0) return false;
-  if (action == FaultAction::drop_announcements) return false;
+  if (action == FaultAction::drop_announcements || action == FaultAction::starve) return false;
   if (applied.fault.target.type == TargetType::control_network) return false;
   if (failover.time < applied.start_time || failover.time - kObservationDelay > applied.end_time) return false;
   // The target of a switchover may be the successor.

@@ -39,7 +39,7 @@ std::vector<PromiseVerdict> judge_promises(const Violations& violations) {
        take_counters({"lost_calls", "wrong_engine_packets"})},
       {"P2", "No packet reaches another call", take_counters({"misdelivered_packets"})},
       {"P3", "Audio resumes within the deadline, without signaling",
-       take_counters({"recovery_deadline_misses", "unaffected_stream_gaps", "signaling_messages"})},
+       take_counters({"recovery_deadline_misses", "unaffected_stream_gaps", "excess_loss", "signaling_messages"})},
       {"P4", "One SSRC; sequence numbers and timestamps only advance",
        take_counters({"ssrc_changes", "sequence_violations", "timestamp_violations"})},
       {"P5", "Older epochs are dropped; no call is refused needlessly",

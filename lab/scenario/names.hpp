@@ -8,7 +8,7 @@ namespace pomona::lab {
 
 inline constexpr auto kActionNames =
     std::to_array<std::string_view>({"kill", "restart", "pause", "isolate", "cut_link", "drop_announcements",
-                                     "stall_media", "impair", "drain", "switchover"});
+                                     "stall_media", "impair", "starve", "drain", "switchover"});
 
 inline constexpr auto kTargetNames = std::to_array<std::string_view>(
     {"active", "standby", "spare", "relay:N", "engine:N", "engine:busiest", "engine:random", "segment",

@@ -22,6 +22,7 @@ constexpr Range<double> kSetupRateRange{0, 1'000'000};
 constexpr Range<double> kPerMinuteRange{0, 600};
 constexpr Range<std::uint32_t> kCallCountRange{0, 4'000'000};
 constexpr Range<std::uint32_t> kThreadCountRange{0, 32};
+constexpr double kMaxStarvedGapMs = 100;
 
 // These leave `value`, the default, unchanged if `key` is absent.
 void read_key(const Table& table, std::string_view key, double& value, Range<double> range) {
@@ -170,14 +171,24 @@ Fault read_fault(const Table& table, const Scenario& scenario) {
   read_key(table, "duplicate", fault.impairment.duplicate, kFractionRange);
   read_key(table, "reorder", fault.impairment.reorder, kFractionRange);
   read_key(table, "delay_ms", fault.impairment.delay_ms, kMillisecondsRange);
+  read_key(table, "period_ms", fault.period_ms, {1, 1000});
   fault.max_recovery_ms =
-      table.get_float("max_recovery_ms", get_default_max_recovery_ms(fault.target), {0, 1000 * kSecondsRange.maximum});
+      fault.action == FaultAction::starve ? kMaxStarvedGapMs : get_default_max_recovery_ms(fault.target);
+  read_key(table, "max_recovery_ms", fault.max_recovery_ms, {0, 1000 * kSecondsRange.maximum});
   read_key(table, "max_evacuation_ms", fault.max_evacuation_ms, {0, 1000 * kSecondsRange.maximum});
   fault.reboot = table.get_boolean("reboot", fault.reboot);
   fault.replace_disk = table.get_boolean("replace_disk", fault.replace_disk);
   fault.external = table.get_boolean("external", fault.external);
   if (const auto error = find_fault_error(fault, scenario)) table.report_error(error->key, error->message);
   return fault;
+}
+
+std::vector<std::pair<double, double>> read_windows(const Table& table, std::string_view key) {
+  auto windows = table.get_float_pairs(key, kSecondsRange);
+  for (const auto& [from, to] : windows) {
+    if (from > to) table.report_error(key, fmt::format("[{}, {}] ends before it starts", from, to));
+  }
+  return windows;
 }
 
 Scenario read_scenario(const Table& root) {
@@ -190,11 +201,9 @@ Scenario read_scenario(const Table& root) {
   for (const Table& table : root.get_tables("faults")) scenario.faults.push_back(read_fault(table, scenario));
 
   const Table expectations = root.get_table("expect");
-  scenario.refusal_windows_s = expectations.get_float_pairs("refusal_windows_s", kSecondsRange);
-  for (const auto& [from, to] : scenario.refusal_windows_s) {
-    if (from > to)
-      expectations.report_error("refusal_windows_s", fmt::format("[{}, {}] ends before it starts", from, to));
-  }
+  scenario.refusal_windows_s = read_windows(expectations, "refusal_windows_s");
+  scenario.overload_windows_s = read_windows(expectations, "overload_windows_s");
+  read_key(expectations, "max_loss_fraction", scenario.max_loss_fraction, kFractionRange);
   return scenario;
 }
 
@@ -237,6 +246,7 @@ bool is_applicable(FaultAction action, const FaultTarget& target) {
     case FaultAction::stall_media:
     case FaultAction::drain:
       return target.is_engine();
+    case FaultAction::starve:
     case FaultAction::switchover:
       return target.is_relay();
     default:

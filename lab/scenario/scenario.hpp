@@ -124,6 +124,7 @@ enum class FaultAction : std::uint8_t {
   drop_announcements,
   stall_media,
   impair,
+  starve,
   drain,
   switchover,
 };
@@ -177,6 +178,8 @@ struct Fault {
   LinkDirection direction = LinkDirection::both;
   FaultNetwork network = FaultNetwork::both;
   Impairment impairment;
+  // Of `starve`: the control thread runs for a quarter of each period.
+  double period_ms = 100;
   // The reader fills in the default for the target.
   double max_recovery_ms = 500;
   // For impair: it may drop audio only for this long. 0: for the whole fault.
@@ -202,6 +205,8 @@ struct Scenario {
   // In file order.
   std::vector<Fault> faults;
   std::vector<std::pair<double, double>> refusal_windows_s;
+  std::vector<std::pair<double, double>> overload_windows_s;
+  double max_loss_fraction = 1;
 };
 
 // Multiplies call counts, setup rates and engine capacities by `factor`. Hold times, utilization and faults are

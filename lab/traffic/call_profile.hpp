@@ -37,6 +37,8 @@ struct CallProfile {
   bool is_direct = false;
   bool is_recorded = false;
   std::optional<std::uint8_t> peer_codec_index;
+  // The engine is not told this.
+  bool is_emergency = false;
 
   Duration get_ptime() const { return std::chrono::milliseconds(ptime_ms); }
   Duration get_interval() const { return std::chrono::microseconds(interval_us); }

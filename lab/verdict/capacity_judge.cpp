@@ -104,9 +104,12 @@ void judge_refusal(Judgment& judgment, const CallEvidence& call, const StepFunct
   const TimePoint origin = judgment.log.start_time;
   // A border learns of the end a little later. A window that lasts until the end also covers the requests until then.
   const TimeRange window_range{std::min(range.start, judgment.log.end_time), range.end};
-  for (const auto& [from_s, to_s] : judgment.plan.scenario.refusal_windows_s) {
-    if (window_range.overlaps({origin + from_seconds(from_s), origin + from_seconds(to_s)})) return;
-  }
+  const auto overlaps_window = [&](const std::pair<double, double>& window_s) {
+    return window_range.overlaps({origin + from_seconds(window_s.first), origin + from_seconds(window_s.second)});
+  };
+  const Scenario& scenario = judgment.plan.scenario;
+  if (std::ranges::any_of(scenario.refusal_windows_s, overlaps_window)) return;
+  if (!call.profile.is_emergency && std::ranges::any_of(scenario.overload_windows_s, overlaps_window)) return;
   for (const TimePoint time : {range.start, range.end}) {
     // A call of more than one unit is also refused rightly if it would cross the threshold.
     const auto cost = static_cast<double>(cost_in_use.get_value(time) + call.profile.cost - 1);

@@ -56,8 +56,9 @@ std::optional<TimePoint> find_exposure_end_time(const CallEvidence& call, const 
 FaultWindow make_fault_window(const RunLog& log, std::size_t fault_index, TimePoint exposure_end_time) {
   const AppliedFault& applied = log.faults[fault_index];
   const Duration max_recovery = from_milliseconds(applied.fault.max_recovery_ms);
-  const bool bounds_each_gap =
-      applied.fault.action == FaultAction::impair || applied.fault.action == FaultAction::drain;
+  const bool bounds_each_gap = applied.fault.action == FaultAction::impair ||
+                               applied.fault.action == FaultAction::starve ||
+                               applied.fault.action == FaultAction::drain;
   const TimePoint end_time =
       std::min(bounds_each_gap ? std::min(applied.end_time, exposure_end_time) : applied.start_time, log.end_time);
   const TimePoint deadline = end_time + (max_recovery > Duration{} ? max_recovery : kObservationTime);

@@ -49,6 +49,11 @@ void measure_media(Judgment& judgment, std::uint64_t lost_packet_count) {
     return get_latency_upper_bound(std::ranges::lower_bound(counts, rank) - counts.begin());
   });
   report.media.loss_fraction = std::min(divide_or_zero(static_cast<double>(lost_packet_count), sent_count), 1.0);
+  if (const double limit = judgment.plan.scenario.max_loss_fraction; report.media.loss_fraction > limit) {
+    judgment.add_violation(&Violations::excess_loss, log.end_time, kNoStream, [&] {
+      return fmt::format("{:.2g} of the packets were lost, above {}", report.media.loss_fraction, limit);
+    });
+  }
   report.load.skipped_packet_fraction = divide_or_zero(skipped_count, sent_count + skipped_count);
 }
 
@@ -69,10 +74,11 @@ void measure_setups(Judgment& judgment) {
   const TimeRange range = judgment.get_measured_range();
   std::vector<Duration> latencies;
   std::vector<Duration> steady_latencies;
+  std::vector<Duration> refusal_latencies;
   double setup_count = 0;
   double late_count = 0;
   for (const CallEvidence& call : judgment.evidence.calls) {
-    if (call.outcome == SetupOutcome::refused) ++report.setups.refused;
+    if (call.outcome == SetupOutcome::refused) refusal_latencies.push_back(call.response_time - call.request_time);
     if (!range.contains(call.scheduled_time)) continue;
     if (call.outcome == SetupOutcome::acknowledged) {
       latencies.push_back(call.response_time - call.scheduled_time);
@@ -88,6 +94,8 @@ void measure_setups(Judgment& judgment) {
   report.setups.cross_group_fraction =
       divide_or_zero(static_cast<double>(std::ranges::count_if(calls, &CallEvidence::spans_home_groups)),
                      static_cast<double>(calls.size()));
+  report.setups.refused = refusal_latencies.size();
+  report.setups.refusal_latency_ms = summarize_latencies(std::move(refusal_latencies));
   report.setups.latency_ms = summarize_latencies(latencies);
   report.setups.steady_latency_ms = summarize_latencies(std::move(steady_latencies));
   report.setups.acknowledged_per_s =

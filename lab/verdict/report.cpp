@@ -15,7 +15,8 @@ BOOST_DESCRIBE_STRUCT(MediaReport, (),
                       (forwarded_packets_per_s, loss_fraction, latency_ms, worst_unaffected_gap_ms, unrecorded_gaps,
                        sent_digits, received_digits, recorded_packets, impaired_packets))
 BOOST_DESCRIBE_STRUCT(SetupReport, (),
-                      (acknowledged_per_s, refused, latency_ms, steady_latency_ms, cross_group_fraction))
+                      (acknowledged_per_s, refused, latency_ms, steady_latency_ms, refusal_latency_ms,
+                       cross_group_fraction))
 BOOST_DESCRIBE_STRUCT(LoadReport, (),
                       (generated, skipped_packet_fraction, late_setup_fraction, longest_sender_stall_ms))
 BOOST_DESCRIBE_STRUCT(TimeSeries, (), (interval_s, packets_per_s, worst_gap_ms, calls, engine_load))
@@ -27,7 +28,8 @@ int Report::get_exit_code() const {
                                          .unaffected_stream_gaps = violations.unaffected_stream_gaps,
                                          .unjustified_refusals = violations.unjustified_refusals,
                                          .unanswered_requests = violations.unanswered_requests,
-                                         .late_standbys = violations.late_standbys};
+                                         .late_standbys = violations.late_standbys,
+                                         .excess_loss = violations.excess_loss};
   return !load.generated && violations == explained_by_overload ? 3 : 1;
 }
 

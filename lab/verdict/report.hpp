@@ -27,6 +27,7 @@ struct Violations {
   std::uint64_t wrong_responses = 0;
   std::uint64_t late_standbys = 0;
   std::uint64_t recording_violations = 0;
+  std::uint64_t excess_loss = 0;
 
   bool operator==(const Violations&) const = default;
 };
@@ -34,7 +35,8 @@ BOOST_DESCRIBE_STRUCT(Violations, (),
                       (lost_calls, wrong_engine_packets, misdelivered_packets, stale_epoch_packets, ssrc_changes,
                        sequence_violations, timestamp_violations, signaling_messages, capacity_overruns,
                        recovery_deadline_misses, unaffected_stream_gaps, unjustified_refusals, unanswered_requests,
-                       corrupted_packets, dtmf_violations, wrong_responses, late_standbys, recording_violations))
+                       corrupted_packets, dtmf_violations, wrong_responses, late_standbys, recording_violations,
+                       excess_loss))
 
 struct ViolationExample {
   // The name of a member of Violations.
@@ -96,6 +98,7 @@ struct SetupReport {
   LatencyReport latency_ms;
   // Without the setups of the 500 ms after each relay fault.
   LatencyReport steady_latency_ms;
+  LatencyReport refusal_latency_ms;
   // The share of the calls whose SBCs have different home groups.
   double cross_group_fraction = 0;
 };

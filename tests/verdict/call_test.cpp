@@ -86,6 +86,14 @@ TEST_F(CallCheck, JustifiesARefusalInsideAWindow) {
   EXPECT_EQ(count_violations(), Violations{.unjustified_refusals = 2});
 }
 
+TEST_F(CallCheck, OverloadWindowJustifiesNoRefusalOfAnEmergencyCall) {
+  plan.scenario.overload_windows_s = {{0, 1}};
+  add_call_record({}, SetupOutcome::refused);
+  EXPECT_EQ(count_violations(), Violations{});
+  add_call_record({.is_emergency = true}, SetupOutcome::refused);
+  EXPECT_EQ(count_violations(), Violations{.unjustified_refusals = 1});
+}
+
 TEST_F(CallCheck, WindowUntilTheEndCoversARequestJustAfterIt) {
   advance_time(1s);
   CallRecord& record = add_call_record({}, SetupOutcome::refused);

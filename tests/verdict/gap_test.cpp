@@ -40,6 +40,15 @@ TEST_F(GapCheck, LimitsTheGapOfAnUnaffectedStream) {
   EXPECT_EQ(count_violations(), Violations{.unaffected_stream_gaps = 2});
 }
 
+TEST_F(GapCheck, LimitsTheLossIfTheScenarioDoes) {
+  establish_call();
+  interrupt_media(80ms);
+  plan.scenario.max_loss_fraction = 0.03;
+  EXPECT_EQ(count_violations(), Violations{});
+  plan.scenario.max_loss_fraction = 0.02;
+  EXPECT_EQ(judge_run(plan, log).violations, Violations{.excess_loss = 1});
+}
+
 TEST_F(GapCheck, CountsADelayWithoutLoss) {
   establish_call();
   const TimePoint release_time = now + 150ms;
