@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kDatagramQueueCapacity = 8192;
 // Bounds how long requests can delay a confirmation, a probe round or a re-pin.
 constexpr std::size_t kMaxRequestsPerIteration = 256;
+// A thread that is short of CPU time may need longer than the stall timeout for the events of all workers.
+constexpr std::size_t kEventsPerProgressReport = 256;
 constexpr Duration kFirstViewTimeout = 500ms;
 
 // The status is published before responses and events leave, so that a client reads its own writes. Under sustained
@@ -37,14 +39,13 @@ ControlIteration::ControlIteration(const control::Config& config, dataplane::Dat
 TimePoint ControlIteration::run_iteration() {
   dataplane_.poll_events(dataplane_events_);
   // Read after the events, because a drain interval counts from the time at which its barrier is handled.
-  const TimePoint now = io_.read_clock();
-  progress_time_.store(now, std::memory_order_relaxed);
+  const TimePoint now = record_progress();
   handle_dataplane_events(now);
   const bool has_more_requests =
       now >= first_view_deadline_ && requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
   controller_.handle_requests(request_batch_, now);
-  const TimePoint controller_time = controller_.poll(io_.read_clock());
-  const TimePoint next_poll_time = std::min(controller_time, links_.poll(io_.read_clock()));
+  const TimePoint controller_time = controller_.poll(record_progress());
+  const TimePoint next_poll_time = std::min(controller_time, links_.poll(record_progress()));
 
   // Each of these wakes other threads, which takes time, so those that a setup waits for go first. Workers find their
   // commands without a wake-up when a packet arrives.
@@ -71,9 +72,16 @@ void ControlIteration::submit_request(control::Request request, api::ResponseHan
   requests_.submit_request(std::move(request), std::move(handler), io_.read_clock());
 }
 
+TimePoint ControlIteration::record_progress() {
+  const TimePoint now = io_.read_clock();
+  progress_time_.store(now, std::memory_order_relaxed);
+  return now;
+}
+
 void ControlIteration::handle_dataplane_events(TimePoint now) {
   control::prefetch_events(controller_.get_table(), dataplane_events_);
-  for (dataplane::Event& event : dataplane_events_) {
+  for (std::size_t count = 0; dataplane::Event & event : dataplane_events_) {
+    if (++count % kEventsPerProgressReport == 0) record_progress();
     if (const auto epoch = find_higher_epoch(event, epoch_)) outputs_.report_higher_epoch(*epoch);
     if (auto* datagram = std::get_if<dataplane::ControlDatagram>(&event)) {
       if (!links_.handle_datagram(*datagram, now)) outputs_.deliver_datagram(std::move(*datagram));

@@ -49,6 +49,8 @@ class ControlIteration final : public api::CallBackend, private control::Effects
   ControlStatus get_status() const { return status_.load(); }
 
  private:
+  // Shows the heartbeat thread that this one is not stalled. Returns the current time.
+  TimePoint record_progress();
   void handle_dataplane_events(TimePoint now);
   void publish_status(TimePoint now);
   void submit_datagrams();

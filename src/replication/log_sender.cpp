@@ -10,6 +10,9 @@ namespace {
 constexpr std::size_t kMessageOverhead = 64;
 // Lag is rounded down to this, so that Progress does not change with every entry.
 constexpr Duration kLagResolution = 5ms;
+// A snapshot is sent at least this many times as fast as the log grows, however rarely this thread runs. So it ends
+// before the log has lost the entries that follow it, unless it exceeds this multiple of catch_up_retention_size.
+constexpr std::size_t kMinSnapshotSpeedRatio = 8;
 
 }  // namespace
 
@@ -89,9 +92,9 @@ std::vector<Message> LogSender::take_messages(bool defers_commit_notice) {
     session_.in_flight_size += size;
     message.set_session(session_.id);
     message.set_sequence(session_.get_sent_sequence());
-    if (message.has_snapshot_chunk()) {
-      break;
-    }
+    if (!message.has_snapshot_chunk()) continue;
+    session_.snapshot_size += size;
+    if (session_.snapshot_size >= kMinSnapshotSpeedRatio * state_.log.get_size_after(session_.start_index)) break;
   }
   return messages;
 }

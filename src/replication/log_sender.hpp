@@ -40,6 +40,8 @@ class LogSender {
     Phase phase = Phase::probing;
     bool is_probe_due = true;
     std::unique_ptr<SnapshotSource> snapshot;
+    // Of the chunks that have been sent.
+    std::size_t snapshot_size = 0;
     // The sequence of the last snapshot message, if there was a snapshot.
     std::uint64_t snapshot_end_sequence = 0;
     LogIndex start_index = 0;

@@ -25,6 +25,27 @@ TEST_P(ActiveStallTest, CostsAtMostItsDurationAndOnePtime) {
 
 INSTANTIATE_TEST_SUITE_P(Durations, ActiveStallTest, testing::Values(20, 30, 100));
 
+// The parameter is the period, in milliseconds, of which the control thread gets a quarter.
+class StarvedControlTest : public ClusterTest, public testing::WithParamInterface<int> {};
+
+TEST_P(StarvedControlTest, CausesNoHandoverEvictionOrRepinAndNoLongGap) {
+  for (int count = 0; count < 20; ++count) start_call(border.describe_call(2));
+  scheduler.advance_time(500ms);
+  const failover::View initial_view = environment.chosen_views[0];
+  environment.checker.set_expectations({.max_gap = 100ms});
+  faults.starve_control_thread(cluster.get_active_host(), GetParam() * 1ms, 10s);
+  for (const TimePoint end_time = scheduler.get_time() + 10s; scheduler.get_time() < end_time;) {
+    start_call(border.describe_call(1));
+    scheduler.advance_time(237ms);
+  }
+  environment.checker.check_running_gaps();
+  EXPECT_TRUE(environment.chosen_views[0] == initial_view);
+  EXPECT_EQ(get_status().counters.engine_failure_count, 0U);
+  EXPECT_EQ(get_status().counters.refused_call_count, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Periods, StarvedControlTest, testing::Values(4, 20, 100));
+
 TEST_F(SlowTakeoverTest, SequenceStepIsBoundedAfterAMinuteWithoutAnActive) {
   for (int count = 0; count < 3; ++count) start_call(border.describe_call(2));
   scheduler.advance_time(100ms);

@@ -280,6 +280,19 @@ TEST_F(ReplicaTest, MalformedMessageIsRefused) {
   EXPECT_THAT(nodes[0].replica.handle_message("\x08\x01", now).error(), testing::HasSubstr("version 1"));
 }
 
+// One chunk per poll would need 25 polls, and the log keeps the entries of only 13.
+TEST_F(ReplicaTest, SnapshotFinishesAlthoughTheLogGrowsMuchBetweenTwoPolls) {
+  begin_snapshot();
+  for (int poll = 0; poll < 40; ++poll) {
+    append_values(0, std::string(1500, 'n'));
+    send_messages(0);
+    send_messages(1);
+  }
+  EXPECT_TRUE(get_follower_progress().is_streaming);
+  EXPECT_EQ(nodes[1].machine.values, nodes[0].machine.values);
+  EXPECT_EQ(nodes[1].machine.reset_count, 1);
+}
+
 class JournaledReplicaTest : public ReplicaTest {
  protected:
   JournaledReplicaTest() {

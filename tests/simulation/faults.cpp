@@ -52,6 +52,15 @@ void FaultInjector::stall_media(std::size_t engine_index, Duration duration) {
   schedule_end(duration, [] {});
 }
 
+void FaultInjector::starve_control_thread(HostIndex host, Duration period, Duration duration) {
+  scheduler_.add_trace("starve the control thread of host {} for {} ms, with a period of {} ms", host,
+                       to_milliseconds(duration), to_milliseconds(period));
+  for (Duration delay{}; delay + period <= duration; delay += period) {
+    schedule_end(delay, [this, host, period] { cluster_.get_relay(host).stall_control_thread(period * 3 / 4); });
+  }
+  schedule_end(duration, [] {});
+}
+
 void FaultInjector::drop_announcements(std::size_t group, Duration duration) {
   scheduler_.add_trace("drop announcements in group {} for {} ms", group, to_milliseconds(duration));
   cluster_.get_border(group).announcements_dropped_until = scheduler_.get_time() + duration;
@@ -204,6 +213,8 @@ void FaultInjector::crash_host(HostIndex host, Duration duration) {
     case 3:
       if (topology.is_witness(host)) return stall_witness(host, duration);
       if (!topology.is_relay(host)) return stall_media(host - topology.get_engine_host(0), duration);
+      if (!has_only_basic_faults_ && scheduler_.draw_event(0.3))
+        return starve_control_thread(host, 10ms + scheduler_.draw_duration(90ms), duration);
       scheduler_.add_trace("stall thread {} of host {} for {} ms",
                            cluster_.get_relay(host).stall_random_thread(duration), host, to_milliseconds(duration));
       return schedule_end(duration, [] {});

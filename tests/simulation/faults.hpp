@@ -26,6 +26,8 @@ class FaultInjector {
   }
   // One interface, or with Network::kAnyHost the whole plane, loses 10 to 70% of the packets.
   void lose_packets(Plane plane, HostIndex host, Duration duration);
+  // The relay's control thread runs for a quarter of each `period`.
+  void starve_control_thread(HostIndex host, Duration period, Duration duration);
   void stall_media(std::size_t engine_index, Duration duration);
   void drop_announcements(std::size_t group, Duration duration);
   void drain_engine(std::size_t group, std::size_t engine_index, Duration duration);
