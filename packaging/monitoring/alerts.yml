@@ -128,6 +128,15 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} is running out of virtual endpoints"}
+      - alert: PomonaPacketLoadHigh
+        expr: pomona_packet_load_ratio > 0.75
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Packets take {{ $value | humanizePercentage }} of a forwarding CPU of {{ $labels.instance }}"}
+      - alert: PomonaPacketOverload
+        expr: increase(pomona_packet_capacity_refusals_total[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Relay {{ $labels.instance }} refuses calls, because it cannot forward more packets"}
       - alert: PomonaPacketLoss
         expr: >-
           sum without (reason) (rate(pomona_dropped_packets_total{

@@ -42,6 +42,8 @@ struct Config {
 
   // The packets per second that a relay can forward, as RuleTable::get_packet_rate counts them. 0: no limit.
   std::uint64_t max_packet_rate = 0;
+  // The share of the busiest forwarding CPU up to which ordinary setups are admitted. 0: no limit.
+  std::uint32_t max_packet_load_percent = 85;
   std::vector<SbcLimit> sbc_limits;
 
   std::chrono::seconds idle_timeout = 60s;

@@ -260,7 +260,8 @@ void Controller::update_executor() {
   }
   if (!executor_) {
     executor_ = std::make_unique<Executor>(
-        CallService(config_, state_, responses_, engine_links_, active_->tokens, active_->claims, counters_),
+        CallService(config_, state_, responses_, engine_links_, active_->tokens, active_->claims, packet_admission_,
+                    counters_),
         EngineSupervisor(config_, state_, engine_links_, active_->sessions, active_->tokens));
   }
   active_->claims.apply_config(assignment_.feature_level);

@@ -14,7 +14,8 @@ Status Controller::get_status() const {
                 .admissible_cost =
                     get_admissible_cost(table, placement::CapacityPlan(table.get_engines()), config_.reserve_policy),
                 .counters = counters_,
-                .fleet = get_fleet_status()};
+                .fleet = get_fleet_status(),
+                .packets = get_packet_status()};
   status.sbcs = state_.get_sbc_limiter().get_status();
   const std::vector<std::int32_t> call_count_offsets = executor_
                                                            ? executor_->engines.compute_call_count_offsets()

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,18 @@ struct SbcStatus {
   std::uint64_t refused_call_count = 0;
 };
 
+// Rates are in packets per second, by the legs' ptimes.
+struct PacketStatus {
+  // The share of the busiest forwarding CPU that packets take.
+  double load = 0;
+  // Of all calls.
+  std::uint64_t rate = 0;
+  // The rate at which the load would reach its limit. Empty while the load is too low to tell.
+  std::optional<std::uint64_t> capacity;
+  // By that capacity, since this process started.
+  std::uint64_t refused_call_count = 0;
+};
+
 // Totals since this process started.
 struct Counters {
   std::uint64_t created_call_count = 0;
@@ -83,6 +96,7 @@ struct Status {
   Counters counters;
   std::vector<SbcStatus> sbcs;
   FleetStatus fleet;
+  PacketStatus packets;
 };
 
 struct Event {

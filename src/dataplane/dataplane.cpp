@@ -3,6 +3,7 @@
 #include <deque>
 #include <thread>
 
+#include "common/cpu_time.hpp"
 #include "dataplane/cycle_pacer.hpp"
 #include "dataplane/worker.hpp"
 
@@ -70,6 +71,7 @@ struct Dataplane::State {
   std::vector<WorkerLink> links;
   // How many barriers each worker has reached.
   std::vector<std::uint64_t> barrier_counts;
+  KernelLoadMeter kernel_load_meter;
 
   // Returns whether worker `index` was the last to reach its next barrier.
   bool record_barrier(std::size_t index) {
@@ -145,6 +147,16 @@ void Dataplane::poll_events(std::vector<Event>& events) {
   }
 }
 
+double Dataplane::measure_load() {
+  SharedState& shared = state_->shared;
+  double load = 0;
+  if (const port::KernelForwarder* const forwarder = shared.port.get_kernel_forwarder()) {
+    load = state_->kernel_load_meter.finish_window(shared.read_clock(), forwarder->read_cpu_counters());
+  }
+  for (const WorkerChannel& channel : shared.channels) load = std::max(load, channel.load.load());
+  return load;
+}
+
 void Dataplane::take_final_statistics(std::vector<FinalLegStatistics>& statistics) {
   for (WorkerChannel& channel : state_->shared.channels) channel.final_statistics.pop(std::back_inserter(statistics));
 }
@@ -163,14 +175,18 @@ void Dataplane::set_control_sources(const std::vector<Ipv4Prefix>& sources) {
 void Dataplane::run_worker(std::size_t worker_index, const std::stop_token& stop_token) {
   SharedState& shared = state_->shared;
   port::Queue& queue = shared.port.get_queue(worker_index);
-  const Counters& counters = shared.channels[worker_index].counters;
+  WorkerChannel& channel = shared.channels[worker_index];
+  const Counters& counters = channel.counters;
+  WorkerLoadMeter load_meter(shared.read_clock());
   CyclePacer pacer(shared.config.batch_interval);
   const std::stop_callback wake_on_stop(stop_token, [&] { queue.wake(); });
   while (!stop_token.stop_requested()) {
     const TimePoint start_time = shared.read_clock();
     Duration timeout{};
     while (timeout == Duration::zero() && !stop_token.stop_requested()) {
-      timeout = poll_worker(worker_index);
+      timeout = state_->workers[worker_index]->poll_queues(&load_meter);
+      if (!load_meter.is_window_complete(channel.progress_time)) continue;
+      channel.load = load_meter.finish_window(shared.read_clock(), read_cpu_time(CLOCK_THREAD_CPUTIME_ID), counters);
     }
     if (const auto next_start_time = pacer.finish_cycle(start_time, counters)) {
       std::this_thread::sleep_for(*next_start_time - shared.read_clock());

@@ -23,7 +23,7 @@ class Dataplane {
             std::function<void()> wake_control_thread);
   ~Dataplane();
 
-  // The next five are for the control thread. They never block.
+  // The next six are for the control thread. They never block.
 
   // Queues `command`. A sleeping worker sees it only after flush_commands().
   void submit_command(const Command& command);
@@ -31,6 +31,10 @@ class Dataplane {
   void flush_commands();
   // Appends the pending events to `events`, and passes on commands that did not fit in a worker's queue earlier.
   void poll_events(std::vector<Event>& events);
+
+  // Returns the share of the busiest worker, or CPU that forwards in the kernel, that packets have recently taken. Call
+  // it every kLoadWindow. Only run_worker measures a worker.
+  double measure_load();
 
   // Replaces DataplaneConfig::peer_media_addresses.
   void set_peer_media_addresses(const std::vector<Ipv4Address>& addresses);

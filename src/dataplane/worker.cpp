@@ -23,7 +23,7 @@ Worker::Worker(SharedState& shared, std::size_t worker_index) : context_{shared,
   }
 }
 
-Duration Worker::poll_queues() {
+Duration Worker::poll_queues(WorkerLoadMeter* load_meter) {
   SharedState& shared = context_.shared;
   WorkerChannel& channel = context_.channel;
   const TimePoint previous_poll_time = std::exchange(context_.now, shared.read_clock());
@@ -33,6 +33,7 @@ Duration Worker::poll_queues() {
   channel.progress_time.store(context_.now, std::memory_order_relaxed);
 
   const bool has_applied_commands = apply_commands();
+  if (load_meter != nullptr && has_applied_commands) load_meter->record_commands(shared.read_clock() - context_.now);
   channel.bindings.consume_all([&](const NeighborBinding& binding) {
     if (binding.mac == MacAddress{}) return sbcs_.record_echo_reply(binding.address);
     sbcs_.record_reply(binding.address);
@@ -50,8 +51,12 @@ Duration Worker::poll_queues() {
   repin_hold_.release_due_frames();
   replay_backlog(disposition);
   receive_reassembled_frames(disposition);
+  const TimePoint receive_time = load_meter != nullptr ? shared.read_clock() : context_.now;
   receive_frames(disposition);
   const bool has_direct_frames = exchange_direct_frames(disposition);
+  if (load_meter != nullptr && is_forwarding && last_batch_size_ > 0) {
+    load_meter->record_frames(last_batch_size_, shared.read_clock() - receive_time);
+  }
 
   vote_socket_.send_datagrams();
   control_socket_.send_datagrams(is_forwarding);

@@ -5,6 +5,7 @@
 #include "dataplane/control_socket.hpp"
 #include "dataplane/kernel_flows.hpp"
 #include "dataplane/link_socket.hpp"
+#include "dataplane/load_meter.hpp"
 #include "dataplane/media_forwarder.hpp"
 #include "dataplane/position_exchange.hpp"
 #include "dataplane/receive_queue_monitor.hpp"
@@ -19,7 +20,7 @@ class Worker {
   Worker(SharedState& shared, std::size_t worker_index);
 
   // See Dataplane::poll_worker.
-  Duration poll_queues();
+  Duration poll_queues(WorkerLoadMeter* load_meter = nullptr);
 
  private:
   // Bounds the delay that a snapshot or a re-pin adds to a batch of frames.

@@ -161,6 +161,12 @@ struct KernelCounters {
   uint64_t to_successor_frame_count;
   uint64_t receive_drop_count;
   uint64_t fenced_frame_count;
+  // A sample of the forwarded packets, and the program's run time for them.
+  uint64_t timed_packet_count;
+  uint64_t timed_duration_ns;
+  // These two are the program's own. The time is 0 unless the current frame is timed.
+  uint64_t frame_count;
+  uint64_t timing_start_time_ns;
 };
 
 }  // namespace pomona::port

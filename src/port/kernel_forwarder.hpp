@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstring>
 #include <span>
+#include <vector>
 
 #include "common/address.hpp"
 #include "common/time.hpp"
@@ -23,6 +24,8 @@ class KernelForwarder {
   virtual std::uint64_t get_received_count(std::size_t queue_index) const = 0;
   virtual void release_frames(std::size_t queue_index, std::uint64_t frame_count) = 0;
   virtual KernelCounters get_kernel_counters() const = 0;
+  // Indexed by CPU.
+  virtual std::vector<KernelCounters> read_cpu_counters() const = 0;
 };
 
 // Removes the oldest pending frame of `direction`.

@@ -203,13 +203,17 @@ class XdpPort final : public MultiQueuePort<XdpQueue>, KernelForwarder {
     queues[queue_index].release_frames(frame_count);
   }
 
-  KernelCounters get_kernel_counters() const override {
+  std::vector<KernelCounters> read_cpu_counters() const override {
     std::vector<KernelCounters> cpu_counts(libbpf_num_possible_cpus());
     const std::uint32_t key = 0;
     check_system_call(bpf_map_lookup_elem(bpf_map__fd(programs_->maps.counters), &key, cpu_counts.data()),
                       "read the kernel's packet counts");
+    return cpu_counts;
+  }
+
+  KernelCounters get_kernel_counters() const override {
     KernelCounters totals{};
-    for (const KernelCounters& counts : cpu_counts) {
+    for (const KernelCounters& counts : read_cpu_counters()) {
       totals.to_engine_packet_count += counts.to_engine_packet_count;
       totals.to_remote_packet_count += counts.to_remote_packet_count;
       totals.to_successor_frame_count += counts.to_successor_frame_count;

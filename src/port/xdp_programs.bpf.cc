@@ -59,6 +59,25 @@ namespace {
   call_helper<BPF_FUNC_ringbuf_submit>(record, flags);
 }
 
+// Times one frame of this many. It is prime, so that the sample includes every position in a driver's batch.
+constexpr uint64_t kTimingInterval = 61;
+// A longer run was interrupted, and counts as this long.
+constexpr uint64_t kMaxTimedDurationNs = 5000;
+
+[[gnu::always_inline]] void start_timing(KernelCounters& cpu_counters) {
+  cpu_counters.timing_start_time_ns = 0;
+  if (++cpu_counters.frame_count < kTimingInterval) return;
+  cpu_counters.frame_count = 0;
+  cpu_counters.timing_start_time_ns = read_clock_ns();
+}
+
+[[gnu::always_inline]] void finish_timing(KernelCounters& cpu_counters) {
+  if (cpu_counters.timing_start_time_ns == 0) return;
+  const uint64_t duration_ns = read_clock_ns() - cpu_counters.timing_start_time_ns;
+  ++cpu_counters.timed_packet_count;
+  cpu_counters.timed_duration_ns += duration_ns < kMaxTimedDurationNs ? duration_ns : kMaxTimedDurationNs;
+}
+
 template <Direction Path>
 [[gnu::always_inline]] xdp_action forward_or_move(xdp_md* context, uint32_t queue_index) {
   const uint32_t slot = find_slot<Path>(context, forwarding);
@@ -66,6 +85,7 @@ template <Direction Path>
   auto* const worker = find_element<KernelWorker>(&workers, queue_index);
   auto* const cpu_counters = find_element<KernelCounters>(&counters, 0);
   if (worker == nullptr || cpu_counters == nullptr) return XDP_DROP;
+  start_timing(*cpu_counters);
   const bool is_rtp = leg != nullptr;
   const xdp_action action = is_rtp ? forward_frame<Path>({.context = context,
                                                           .leg = leg,
@@ -76,6 +96,7 @@ template <Direction Path>
                                                           .slot = slot},
                                                          forwarding, lease)
                                    : XDP_PASS;
+  if (action == XDP_TX) finish_timing(*cpu_counters);
   if (action != XDP_PASS) return action;
   FrameClass frame_class = classify_frame(context, forwarding, *worker, &legs);
   const bool is_in_stream = is_rtp && frame_class != FrameClass::other;

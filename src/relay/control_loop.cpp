@@ -1,6 +1,7 @@
 #include "relay/control_loop.hpp"
 
 #include "common/cpu_time.hpp"
+#include "dataplane/load_meter.hpp"
 #include "net/poll_loop.hpp"
 
 namespace pomona::relay {
@@ -29,6 +30,7 @@ void ControlLoop::run(const std::stop_token& stop_token) {
     const TimePoint next_time = iteration_.run_iteration();
     const replication::Journal& journal = *iteration_.get_controller().get_replica().get_journal();
     journal_logger_.log_changes(journal.get_status(), get_progress_time());
+    update_packet_load(get_progress_time());
     return poll_for_input(next_time);
   });
 }
@@ -63,6 +65,14 @@ TimePoint ControlLoop::poll_for_input(TimePoint next_time) {
     std::this_thread::yield();
   }
   return next_time;
+}
+
+void ControlLoop::update_packet_load(TimePoint now) {
+  if (now < next_load_time_) return;
+  next_load_time_ = now + dataplane::kLoadWindow;
+  control::Controller& controller = iteration_.get_controller();
+  overload_logger_.log_changes(controller.get_packet_status(), now);
+  controller.record_packet_load(dataplane_.measure_load());
 }
 
 void ControlLoop::report_invalid_message(const std::string& reason) {

@@ -6,6 +6,7 @@
 #include "relay/busy_poll_policy.hpp"
 #include "relay/control_connections.hpp"
 #include "relay/control_iteration.hpp"
+#include "relay/overload_logger.hpp"
 #include "witness/journal_files.hpp"
 #include "witness/journal_logger.hpp"
 
@@ -33,6 +34,7 @@ class ControlLoop final : private ControlIo {
  private:
   // Polls for as long as the policy allows. Returns `next_time`, or the current time if an input has arrived.
   TimePoint poll_for_input(TimePoint next_time);
+  void update_packet_load(TimePoint now);
 
   TimePoint read_clock() const override { return Clock::now(); }
   void send_frame(net::ConnectionId id, std::string frame) override { connections_.send_frame(id, frame); }
@@ -50,6 +52,8 @@ class ControlLoop final : private ControlIo {
   ControlIteration iteration_;
   ControlConnections connections_;
   BusyPollPolicy busy_poll_policy_;
+  TimePoint next_load_time_;
+  OverloadLogger overload_logger_;
   net::LogThrottle error_log_throttle_;
 };
 

@@ -124,6 +124,13 @@ void add_call_metrics(MetricList& list, const control::Status& status) {
   list.add_gauge("pomona_unpinned_calls", "Calls that wait for an engine", status.unpinned_call_count);
   list.add_gauge("pomona_free_endpoints", "Virtual endpoints without a leg", status.free_slot_count);
   list.add_gauge("pomona_admissible_cost", "Cost units left for calls of normal priority", status.admissible_cost);
+  const control::PacketStatus& packets = status.packets;
+  list.add_gauge("pomona_packet_load_ratio", "Share of the busiest forwarding CPU that packets take", packets.load);
+  list.add_gauge("pomona_packet_rate", "Packets per second of all calls, by their ptimes", packets.rate);
+  list.add_gauge("pomona_packet_capacity", "Measured limit of that rate; 0 while the load is too low to tell",
+                 packets.capacity.value_or(0));
+  list.add_counter("pomona_packet_capacity_refusals_total", "Setups that this limit refused",
+                   packets.refused_call_count);
   const control::FleetStatus& fleet = status.fleet;
   list.add_gauge("pomona_fleet_synchronized", "0 while the other groups have yet to repeat their claims",
                  fleet.is_synchronized);

@@ -343,6 +343,8 @@ void read_calls(const Table& table, control::Config& control) {
   read_duration(table, "admission_timeout_ms", control.admission_timeout, {0ms, 10s});
   read_duration(table, "idle_timeout_s", control.idle_timeout, {1s, 24h});
   read_duration(table, "hold_timeout_s", control.hold_timeout, {1s, 24h});
+  control.max_packet_load_percent =
+      table.get_integer<std::uint32_t>("max_packet_load_percent", control.max_packet_load_percent, {0, 95});
   control.allows_direct_calls = table.get_boolean("direct", control.allows_direct_calls);
   control.reserve_policy =
       table.get_choice<ReservePolicy>("reserve", control.reserve_policy,

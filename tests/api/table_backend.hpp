@@ -294,7 +294,8 @@ class TableBackend : public api::Backend, private control::Effects {
   control::EngineOutbox outbox_{*this};
   control::EngineLinks links_{config_, state_, outbox_, *this};
   control::ClaimService claims_{config_, state_, responses_, *this, Epoch{1}};
-  control::CallService calls_{config_, state_, responses_, links_, tokens_, claims_, counters_};
+  control::PacketAdmission packet_admission_{config_};
+  control::CallService calls_{config_, state_, responses_, links_, tokens_, claims_, packet_admission_, counters_};
   api::RelayStatus status_{"relay-0",     GroupId{0}, api::Role::active,      Epoch{3},
                            kFeatureLevel, "relay-0",  {"relay-2", "relay-1"}, {}};
   std::map<std::string, std::vector<std::string>> records_;

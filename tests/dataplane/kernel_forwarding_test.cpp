@@ -694,6 +694,17 @@ TEST_P(DirectKernelForwardingTest, EmitsTheSameBytesInTheSameOrderAsTheWorkers) 
   });
 }
 
+TEST_P(DirectKernelForwardingTest, TimesASampleOfTheForwardedPackets) {
+  exchange_audio(1000);
+  std::uint64_t timed_count = 0;
+  for (const port::KernelCounters& counters : get_forwarder().read_cpu_counters()) {
+    timed_count += counters.timed_packet_count;
+    EXPECT_GE(counters.timed_duration_ns, counters.timed_packet_count);
+  }
+  EXPECT_GT(timed_count, 0U);
+  EXPECT_LT(timed_count, get_kernel_packet_count() / 30);
+}
+
 TEST_P(DirectKernelForwardingTest, ResumesEveryStreamAfterATakeoverWithoutAWorker) {
   expect_takeover_without_a_worker();
 }

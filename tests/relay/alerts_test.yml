@@ -211,3 +211,11 @@ tests:
       - {expr: 'count(ALERTS{alertname="PomonaVoterNotListed"})', eval_time: 40m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="PomonaVoterNotListed"})', eval_time: 100m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="PomonaVoterNotListed",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      - {series: 'pomona_packet_load_ratio{group="0",instance="a"}', values: 0.7x100 0.8x20}
+      - {series: 'pomona_packet_capacity_refusals_total{group="0",instance="a"}', values: 0x100 1+1x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname=~"PomonaPacket.*"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaPacketLoadHigh",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+      - {expr: 'count(ALERTS{alertname="PomonaPacketOverload",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}

@@ -70,7 +70,8 @@ std::uint64_t get_admissible_cost(const rules::RuleTable& table, const placement
 }
 
 CallService::CallService(const Config& config, ReplicatedTable& state, const ResponseQueue& responses,
-                         const EngineLinks& links, TokenGenerator& tokens, ClaimService& claims, Counters& counters)
+                         const EngineLinks& links, TokenGenerator& tokens, ClaimService& claims,
+                         PacketAdmission& packet_admission, Counters& counters)
     : config_(config),
       state_(state),
       table_(state.get_table()),
@@ -78,6 +79,7 @@ CallService::CallService(const Config& config, ReplicatedTable& state, const Res
       links_(links),
       tokens_(tokens),
       claims_(claims),
+      packet_admission_(packet_admission),
       counters_(counters) {}
 
 PendingResponse CallService::execute_request(const Request& request) {
@@ -145,10 +147,9 @@ PendingResponse CallService::execute(const CreateCall& request) {
   if (const Result<> result = state_.get_sbc_limiter().check_setup(call, state_.get_time()); !result) {
     return {.response = {.outcome = Outcome::overloaded, .message = result.error()}};
   }
-  if (config_.max_packet_rate != 0 && !call.is_emergency &&
-      table_.get_packet_rate() + rules::compute_packet_rate(call.legs, is_direct) > config_.max_packet_rate) {
-    return {.response = make_failure(Outcome::overloaded, "the call would exceed media.max_packet_rate, which is {}",
-                                     config_.max_packet_rate)};
+  const std::uint64_t packet_rate = table_.get_packet_rate() + rules::compute_packet_rate(call.legs, is_direct);
+  if (const Result<> result = call.is_emergency ? Result<>{} : packet_admission_.check_setup(packet_rate); !result) {
+    return {.response = {.outcome = Outcome::overloaded, .message = result.error()}};
   }
   const std::optional<Route> route = select_route(call, nullptr);
   if (!route) return {.response = make_no_capacity(call)};

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "common/feature_level.hpp"
+#include "control/calls/packet_admission.hpp"
 #include "control/endpoints/claim_service.hpp"
 #include "control/endpoints/orphan_streams.hpp"
 #include "control/engines/engine_links.hpp"
@@ -14,7 +15,7 @@ namespace pomona::control {
 class CallService {
  public:
   CallService(const Config& config, ReplicatedTable& state, const ResponseQueue& responses, const EngineLinks& links,
-              TokenGenerator& tokens, ClaimService& claims, Counters& counters);
+              TokenGenerator& tokens, ClaimService& claims, PacketAdmission& packet_admission, Counters& counters);
 
   // Returns the response to send once the open transaction has committed. A refusal changes nothing. It is void
   // if the request has left the ClaimService waiting.
@@ -108,6 +109,7 @@ class CallService {
   const EngineLinks& links_;
   TokenGenerator& tokens_;
   ClaimService& claims_;
+  PacketAdmission& packet_admission_;
   Counters& counters_;
   FeatureLevel feature_level_ = FeatureLevel::release_0_2;
   std::optional<Response> durability_refusal_;

@@ -1,0 +1,50 @@
+// Measures the share of a CPU that packets take from a worker, and from each CPU that forwards in the kernel. Both
+// meters err low, because admission refuses calls on their results. See journal/overload.md.
+#pragma once
+
+#include <vector>
+
+#include "common/time.hpp"
+#include "dataplane/counters.hpp"
+#include "port/forwarding_layout.hpp"
+
+namespace pomona::dataplane {
+
+inline constexpr Duration kLoadWindow = 50ms;
+
+class WorkerLoadMeter {
+ public:
+  explicit WorkerLoadMeter(TimePoint now) : start_time_(now) {}
+
+  // These two take elapsed times, which may include a preemption.
+  void record_commands(Duration duration) { command_time_ += duration; }
+  void record_frames(std::size_t frame_count, Duration duration);
+
+  bool is_window_complete(TimePoint now) const { return now >= start_time_ + kLoadWindow; }
+  // Returns the load since the previous call, from 0 to 1. `cpu_time` and `counters` are the worker's totals.
+  double finish_window(TimePoint now, Duration cpu_time, const Counters& counters);
+
+ private:
+  TimePoint start_time_;
+  // At start_time_.
+  Duration cpu_time_{};
+  std::uint64_t junk_count_ = 0;
+  // The rest is for the current window.
+  Duration command_time_{};
+  std::uint64_t frame_count_ = 0;
+  // The seconds per frame of each poll with many frames.
+  std::vector<double> frame_costs_;
+};
+
+class KernelLoadMeter {
+ public:
+  // Returns the load of the busiest CPU since the previous call. `counters` has one element per CPU.
+  double finish_window(TimePoint now, std::vector<port::KernelCounters> counters);
+
+ private:
+  TimePoint start_time_;
+  // At start_time_.
+  std::vector<port::KernelCounters> counters_;
+};
+
+}  // namespace pomona::dataplane
