@@ -3,13 +3,6 @@
 #include "common/prefetch.hpp"
 
 namespace pomona::relay {
-namespace {
-
-control::Response make_overflow_response() {
-  return {.outcome = control::Outcome::overloaded, .message = "the request queue is full"};
-}
-
-}  // namespace
 
 RequestQueue::RequestQueue(const RequestLimits& limits, std::function<void()> wake_consumer)
     : limits_(limits), submitted_requests_(SIZE_MAX, [this, wake_consumer = std::move(wake_consumer)] {
@@ -20,7 +13,7 @@ RequestQueue::RequestQueue(const RequestLimits& limits, std::function<void()> wa
 void RequestQueue::submit_request(control::Request request, api::ResponseHandler handler, TimePoint now) {
   if (is_overloaded_for(request, now)) {
     ++overflow_count_;
-    return handler(make_overflow_response());
+    return handler({.outcome = control::Outcome::overloaded, .message = "the request queue is full"});
   }
   const bool is_setup = std::holds_alternative<control::CreateCall>(request);
   const auto* teardown = std::get_if<control::DeleteCall>(&request);
@@ -49,27 +42,19 @@ bool RequestQueue::take_requests(std::size_t max_count, TimePoint now, Batch& ba
     submitted_requests_.take_items(backlog_);
   }
   if (backlog_.empty()) return false;
-  const TimePoint expiry_time = queued_count_ >= limits_.burst_size ? now - limits_.setup_timeout : TimePoint::min();
-  const std::size_t end_index = std::min(backlog_index_ + max_count, backlog_.size());
-  queued_count_ -= end_index - backlog_index_;
-  for (; backlog_index_ < end_index; ++backlog_index_) {
+  for (; batch.size() < max_count && backlog_index_ < backlog_.size(); ++backlog_index_) {
     if (const std::size_t index = backlog_index_ + kPrefetchDistance; index < backlog_.size()) {
       prefetch_bytes(&backlog_[index], sizeof(Submission));
     }
     auto& [requester, request] = backlog_[backlog_index_];
-    const bool has_expired = requester.submission_time < expiry_time && control::is_ordinary_setup(request);
-    const control::RequestId id{requesters_.insert_value(std::move(requester))};
-    if (has_expired) {
-      queue_response(id, make_overflow_response());
-    } else {
-      batch.emplace_back(id, std::move(request));
-    }
+    batch.emplace_back(control::RequestId{requesters_.insert_value(std::move(requester))}, std::move(request));
   }
   if (backlog_index_ == backlog_.size()) {
     backlog_.clear();
     if (std::exchange(backlog_index_, 0) > limits_.burst_size) backlog_.shrink_to_fit();
   }
   backlog_start_time_ = backlog_.empty() ? TimePoint::max() : backlog_[backlog_index_].requester.submission_time;
+  queued_count_ -= batch.size();
   return !backlog_.empty() || now >= due_time_.load();
 }
 

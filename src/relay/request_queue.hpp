@@ -27,8 +27,6 @@ struct RequestLimits {
   // With `burst_size` queued, of which one is older than `max_setup_delay`, ordinary setups are refused.
   std::size_t burst_size = 4096;
   Duration max_setup_delay = 250ms;  // Half of SIP's retransmission interval.
-  // With `burst_size` queued, an ordinary setup that has waited this long is refused, and delays no other request.
-  Duration setup_timeout = 500ms;
 };
 
 class RequestQueue {
@@ -46,8 +44,7 @@ class RequestQueue {
 
   // The rest is for the control thread.
 
-  // Replaces `batch` with the oldest requests, at most `max_count`, and queues the refusals of those that have expired.
-  // Returns whether more are due.
+  // Replaces `batch` with the oldest requests, at most `max_count`. Returns whether more are due.
   bool take_requests(std::size_t max_count, TimePoint now, Batch& batch);
   // Returns whether a client may take the response to `id` for the acknowledgment of a change.
   bool needs_journal(control::RequestId id) const { return requesters_.get_value(to_underlying(id)).needs_journal; }

@@ -50,27 +50,6 @@ TEST(RequestQueue, RefusesOnlyOrdinarySetupsWhileTheBacklogIsOld) {
   EXPECT_FALSE(is_refused(control::CreateCall{}, 102ms));
 }
 
-TEST(RequestQueue, LongBacklogDropsOnlyTheOrdinarySetupsThatHaveExpired) {
-  RequestQueue queue({.burst_size = 3, .setup_timeout = 100ms}, [] {});
-  std::vector<control::Outcome> outcomes;
-  const auto record_outcome = [&](const control::Response& response) { outcomes.push_back(response.outcome); };
-  control::CreateCall emergency_setup;
-  emergency_setup.call.is_emergency = true;
-  queue.submit_request(control::CreateCall{}, record_outcome, {});
-  queue.submit_request(emergency_setup, record_outcome, {});
-  queue.submit_request(control::DeleteCall{"a"}, record_outcome, {});
-  queue.submit_request(control::CreateCall{}, record_outcome, TimePoint{1ms});
-  RequestQueue::Batch batch;
-  queue.take_requests(10, TimePoint{101ms}, batch);
-  queue.deliver_responses();
-  EXPECT_EQ(batch.size(), 3U);
-  EXPECT_THAT(outcomes, testing::ElementsAre(control::Outcome::overloaded));
-
-  queue.submit_request(control::CreateCall{}, record_outcome, TimePoint{1s});
-  queue.take_requests(10, TimePoint{2s}, batch);
-  EXPECT_EQ(batch.size(), 1U);
-}
-
 TEST(RequestQueue, TeardownWaitsBrieflyForAnotherRequest) {
   int wake_count = 0;
   RequestQueue queue({}, [&] { ++wake_count; });
