@@ -6,14 +6,16 @@
 namespace pomona::dataplane {
 namespace {
 
-// A smaller poll mostly shows the fixed cost of a poll, which more load would amortize.
+// A poll below both of these mostly shows its fixed cost, which more load would amortize.
 constexpr std::size_t kMinFrameCount = 32;
+constexpr Duration kMinPollDuration = 100us;
 // The median of fewer polls could be one that was preempted.
 constexpr std::size_t kMinPollCount = 8;
 // Timers, position reports and system calls count only up to this multiple of the frames' own time.
 constexpr double kMaxWorkerOverheadFactor = 1.5;
 // The driver's work precedes and follows the XDP program. See journal/overload.md.
 constexpr double kDriverOverheadFactor = 1.25;
+constexpr std::uint64_t kMinTimedPacketCount = 32;
 
 // Returns how many frames belonged to no call.
 std::uint64_t count_junk_frames(const Counters& counters) {
@@ -31,25 +33,24 @@ std::uint64_t count_forwarded_packets(const port::KernelCounters& counters) {
 
 }  // namespace
 
-void WorkerLoadMeter::record_frames(std::size_t frame_count, Duration duration) {
-  frame_count_ += frame_count;
-  if (frame_count >= kMinFrameCount) frame_costs_.push_back(to_seconds(duration) / frame_count);
+double WorkerLoadMeter::estimate_frame_time_s(std::uint64_t junk_count) {
+  if (polls_.size() < kMinPollCount) return 0;
+  std::ranges::sort(polls_, {}, &Poll::get_frame_cost_s);
+  std::uint64_t frame_count = 0;
+  for (const Poll& poll : polls_) frame_count += poll.frame_count;
+  auto median = polls_.begin();
+  for (std::uint64_t count = median->frame_count; 2 * count < frame_count;) count += (++median)->frame_count;
+  if (median->frame_count < kMinFrameCount && median->duration < kMinPollDuration) return 0;
+  return median->get_frame_cost_s() * (frame_count - std::min(junk_count, frame_count));
 }
 
 double WorkerLoadMeter::finish_window(TimePoint now, Duration cpu_time, const Counters& counters) {
   const Duration elapsed_time = now - std::exchange(start_time_, now);
   const Duration busy_time = cpu_time - std::exchange(cpu_time_, cpu_time) - std::exchange(command_time_, {});
   const std::uint64_t junk_count = count_junk_frames(counters);
-  const double frame_count =
-      static_cast<double>(std::exchange(frame_count_, 0)) - (junk_count - std::exchange(junk_count_, junk_count));
-  double frame_cost = 0;
-  if (frame_costs_.size() >= kMinPollCount) {
-    const auto median = frame_costs_.begin() + (std::ssize(frame_costs_) - 1) / 2;
-    std::ranges::nth_element(frame_costs_, median);
-    frame_cost = *median;
-  }
-  frame_costs_.clear();
-  const double packet_time_s = std::min(to_seconds(busy_time), kMaxWorkerOverheadFactor * frame_count * frame_cost);
+  const double frame_time_s = estimate_frame_time_s(junk_count - std::exchange(junk_count_, junk_count));
+  polls_.clear();
+  const double packet_time_s = std::min(to_seconds(busy_time), kMaxWorkerOverheadFactor * frame_time_s);
   return std::clamp(packet_time_s / to_seconds(elapsed_time), 0.0, 1.0);
 }
 
@@ -60,7 +61,7 @@ double KernelLoadMeter::finish_window(TimePoint now, std::vector<port::KernelCou
     const port::KernelCounters& previous = counters_[cpu];
     const port::KernelCounters& current = counters.at(cpu);
     const std::uint64_t sample_count = current.timed_packet_count - previous.timed_packet_count;
-    if (sample_count < kMinFrameCount) continue;
+    if (sample_count < kMinTimedPacketCount) continue;
     const double cost_ns = static_cast<double>(current.timed_duration_ns - previous.timed_duration_ns) / sample_count;
     max_time_ns =
         std::max(max_time_ns, cost_ns * (count_forwarded_packets(current) - count_forwarded_packets(previous)));

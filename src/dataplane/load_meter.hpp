@@ -18,22 +18,30 @@ class WorkerLoadMeter {
 
   // These two take elapsed times, which may include a preemption.
   void record_commands(Duration duration) { command_time_ += duration; }
-  void record_frames(std::size_t frame_count, Duration duration);
+  void record_frames(std::size_t frame_count, Duration duration) { polls_.push_back({frame_count, duration}); }
 
   bool is_window_complete(TimePoint now) const { return now >= start_time_ + kLoadWindow; }
   // Returns the load since the previous call, from 0 to 1. `cpu_time` and `counters` are the worker's totals.
   double finish_window(TimePoint now, Duration cpu_time, const Counters& counters);
 
  private:
+  struct Poll {
+    std::size_t frame_count = 0;
+    Duration duration{};
+
+    double get_frame_cost_s() const { return to_seconds(duration) / frame_count; }
+  };
+
+  // Returns the seconds that the window's frames, less `junk_count`, take at the cost of the median frame.
+  double estimate_frame_time_s(std::uint64_t junk_count);
+
   TimePoint start_time_;
   // At start_time_.
   Duration cpu_time_{};
   std::uint64_t junk_count_ = 0;
   // The rest is for the current window.
   Duration command_time_{};
-  std::uint64_t frame_count_ = 0;
-  // The seconds per frame of each poll with many frames.
-  std::vector<double> frame_costs_;
+  std::vector<Poll> polls_;
 };
 
 class KernelLoadMeter {

@@ -32,8 +32,9 @@ Duration Worker::poll_queues(WorkerLoadMeter* load_meter) {
   if (poll_interval > kMaxStallDelay) remaining_discard_time_ = kMaxDiscardDuration;
   channel.progress_time.store(context_.now, std::memory_order_relaxed);
 
+  const auto read_meter_clock = [&] { return load_meter != nullptr ? shared.read_clock() : context_.now; };
   const bool has_applied_commands = apply_commands();
-  if (load_meter != nullptr && has_applied_commands) load_meter->record_commands(shared.read_clock() - context_.now);
+  if (load_meter != nullptr && has_applied_commands) load_meter->record_commands(read_meter_clock() - context_.now);
   channel.bindings.consume_all([&](const NeighborBinding& binding) {
     if (binding.mac == MacAddress{}) return sbcs_.record_echo_reply(binding.address);
     sbcs_.record_reply(binding.address);
@@ -51,12 +52,10 @@ Duration Worker::poll_queues(WorkerLoadMeter* load_meter) {
   repin_hold_.release_due_frames();
   replay_backlog(disposition);
   receive_reassembled_frames(disposition);
-  const TimePoint receive_time = load_meter != nullptr ? shared.read_clock() : context_.now;
+  const TimePoint receive_time = read_meter_clock();
   receive_frames(disposition);
   const bool has_direct_frames = exchange_direct_frames(disposition);
-  if (load_meter != nullptr && is_forwarding && last_batch_size_ > 0) {
-    load_meter->record_frames(last_batch_size_, shared.read_clock() - receive_time);
-  }
+  const Duration receive_duration = read_meter_clock() - receive_time;
 
   vote_socket_.send_datagrams();
   control_socket_.send_datagrams(is_forwarding);
@@ -67,8 +66,12 @@ Duration Worker::poll_queues(WorkerLoadMeter* load_meter) {
       (channel.has_command_backlog && channel.commands.read_available() < WorkerChannel::kCommandCapacity / 2)) {
     wake_control_thread();
   }
+  const TimePoint flush_time = read_meter_clock();
   transmitter_.flush_frames();
   if (kernel_flows_) update_kernel_flows();
+  if (load_meter != nullptr && is_forwarding && last_batch_size_ > 0) {
+    load_meter->record_frames(last_batch_size_, receive_duration + (read_meter_clock() - flush_time));
+  }
 
   if (has_applied_commands || has_direct_frames || last_batch_size_ > 0 || !unhandled_frames_.empty() ||
       (disposition != Disposition::hold && !backlog_.is_empty()))

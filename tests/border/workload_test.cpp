@@ -41,7 +41,8 @@ TEST_F(WorkloadTest, BurstFollowsTheMixAndEnds) {
   std::vector<PlannedCall> calls;
   while (workload.get_next_arrival_time() != kNever) calls.push_back(workload.take_arrival());
   ASSERT_NEAR(calls.size(), 12'000, 400);
-  EXPECT_NEAR(std::ranges::count_if(calls, &PlannedCall::is_emergency), 3000, 200);
+  EXPECT_NEAR(std::ranges::count_if(calls, [](const PlannedCall& call) { return call.profile.is_emergency; }), 3000,
+              200);
   EXPECT_NEAR(std::ranges::count_if(calls, &CallProfile::is_full_rate, &PlannedCall::profile), 200, 50);
   EXPECT_EQ(calls[0].hold_time, std::nullopt);
 }

@@ -32,8 +32,15 @@ TEST_F(WorkerLoadMeterTest, LoadOfABusyWorkerIsItsCpuTime) {
 }
 
 TEST_F(WorkerLoadMeterTest, SmallPollsAreNoLoad) {
-  record_polls(5000, 2, 10us);
+  record_polls(4000, 2, 10us);
+  record_polls(10, 2, 1ms);
   EXPECT_EQ(finish_window(1), 0);
+}
+
+TEST_F(WorkerLoadMeterTest, FewFramesThatAreExpensiveAreLoad) {
+  record_polls(100, 20, 400us);
+  record_polls(300, 1, 2us);
+  EXPECT_NEAR(finish_window(0.9), 0.9, 1e-6);
 }
 
 TEST_F(WorkerLoadMeterTest, CommandsAreNoLoad) {
