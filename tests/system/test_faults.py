@@ -29,6 +29,7 @@ DISRUPTIVE_FAULTS = [
     make_fault(1, "isolate", "segment", duration_s=0.3),
     make_fault(1, "cut_link", "active", peer="segment", duration_s=1),
     make_fault(1, "cut_link", "active", peer="segment", direction="to_peer", duration_s=1),
+    make_fault(1, "cut_link", "active", peer="border_controller:1", network="media", duration_s=1),
     make_fault(1, "cut_link", "engine:2", peer="active", direction="to_peer", duration_s=1),
     make_fault(1, "stall_media", "engine:busiest", duration_s=1),
 ]
