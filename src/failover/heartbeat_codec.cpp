@@ -15,7 +15,10 @@ constexpr std::size_t kTagSize = 8;
 constexpr Duration kMaxTime = std::chrono::years(100);
 
 // The values of RelayState.health above Health::no_media.
-enum WireHealth : std::uint8_t { kPartialMedia = 2, kLossyMedia, kLossyControl, kHealthy };
+constexpr std::uint32_t kPartialMedia = 2;
+constexpr std::uint32_t kLossyMedia = 3;
+constexpr std::uint32_t kLossyControl = 4;
+constexpr std::uint32_t kHealthy = 5;
 
 std::uint32_t encode_health(const RelayState& state) {
   // The loss from which release 0.2.0 calls a link lossy.

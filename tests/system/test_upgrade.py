@@ -68,6 +68,7 @@ def test_group_is_upgraded_host_by_host_under_load(tmp_path: Path, previous_lab:
     crash = make_fault(10, "restart", "active", duration_s=0.5)
     scenario_path = write_scenario(tmp_path, traffic={"setups_per_s": 200}, duration_s=12, faults=[*steps, crash])
     report_path = tmp_path / "report.json"
+    start_time = time.monotonic()
     lab = start_process([previous_lab, "run", scenario_path, "--report", report_path, "--state-dir", tmp_path])
 
     wait_until(lambda: len(list(voter_state_directory.iterdir())) == len(VOTER_NAMES), "every voter has started")
@@ -81,10 +82,10 @@ def test_group_is_upgraded_host_by_host_under_load(tmp_path: Path, previous_lab:
     exit_code = lab.wait(60)
     report = json.loads(report_path.read_text())
     # The previous lab counts an ICMP echo request as signaling, and does not answer it. So each worker of an upgraded
-    # relay process sends one to each of the 2 SBCs every 4 s, which makes at most 12 rounds in this schedule.
+    # relay process sends one to each of the 2 SBCs at its start and every 4 s. There are 4 such processes.
     worker_count = tomllib.loads((tmp_path / "relay-0.toml").read_text())["media"]["workers"]
     probe_count = report["violations"].pop("signaling_messages")
-    assert probe_count <= 12 * 2 * worker_count
+    assert probe_count <= (4 + 3 * (time.monotonic() - start_time) / 4) * 2 * worker_count
     assert not any(report["violations"].values()) and report["load"]["generated"] and exit_code == min(probe_count, 1)
     assert report["setups"]["refused"] == 0 and report["faults"][-1]["affected_streams"] > 0
     for path in (tmp_path / "logs").glob("relay-*"):
