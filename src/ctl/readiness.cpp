@@ -38,8 +38,17 @@ Result<> check_readiness(const ReadinessOptions& options, const json::value& sta
   }
   // Release 0.2.0 reports no level.
   const json::value* level = status.as_object().if_contains("feature_level");
-  if (const auto value = level != nullptr ? level->to_number<std::size_t>() : 0; value < options.min_feature_level) {
-    return make_error("the feature level is {}, expected {}", value, options.min_feature_level);
+  const std::size_t feature_level = level != nullptr ? level->to_number<std::size_t>() : 0;
+  if (feature_level < options.min_feature_level) {
+    return make_error("the feature level is {}, expected {}", feature_level, options.min_feature_level);
+  }
+  // Votes travel over UDP, so a voter can vote without counting toward the majority that a commit needs.
+  const auto is_unlisted = [&](const json::value& voter) {
+    return feature_level > 0 && voter.at("state").as_string() == "voting" && !voter.at("listed").as_bool();
+  };
+  if (const std::size_t unlisted_count = std::ranges::count_if(get_optional_array(status, "voters"), is_unlisted);
+      count_voters("voting") - unlisted_count < options.min_voter_count) {
+    return make_error("{} voters do not have the log; the relays must reach each voter over TCP too", unlisted_count);
   }
   if (options.min_standby_count > 0 && status.as_object().contains("quorum") &&
       !status.at_pointer("/quorum/survives/active").as_bool()) {

@@ -68,6 +68,8 @@ TEST_F(Ctl, ShowsWhichFailuresTheGroupSurvivesAndWaitsForVoters) {
   status.quorum.voters.back().stage = failover::VoterStage::voting;
   backend.set_status(status);
   EXPECT_THAT(run_command("wait --feature-level 9 --timeout-s 1"), ContainsRegex("feature level is ., expected 9"));
+  for (auto& voter : status.quorum.voters) voter.is_listed = true;
+  backend.set_status(status);
   EXPECT_EQ(run_command("wait --voters 2"), "The group is ready.\n");
   EXPECT_THAT(run_command("wait --voters 3 --timeout-s 1"), HasSubstr("2 voters are voting, expected 3"));
   EXPECT_EQ(run_command("wait --max-voters 2"), "The group is ready.\n");
@@ -269,6 +271,19 @@ TEST_F(Ctl, ServerRefusesAKeyOfAnotherTypeThanItsCertificate) {
   config.tls_key_file = get_path("ed448.key");
   EXPECT_THAT([&] { server->update_config(config); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("does not belong to")));
+}
+
+TEST(CtlStatus, VoterCountsOnlyOnceItHasTheLog) {
+  boost::json::value status = boost::json::parse(R"({"standbys": ["relay-1"], "engines": [], "feature_level": 1,
+      "voters": [{"state": "voting", "listed": true}, {"state": "voting", "listed": false}]})");
+  EXPECT_TRUE(ctl::check_readiness({.min_engine_count = 0, .min_voter_count = 1}, status));
+  const ctl::ReadinessOptions options{.min_engine_count = 0, .min_voter_count = 2};
+  const Result<> readiness = ctl::check_readiness(options, status);
+  ASSERT_FALSE(readiness);
+  EXPECT_THAT(readiness.error(), HasSubstr("1 voters do not have the log"));
+  // Below level 1, no witness keeps the log.
+  status.at("feature_level") = 0;
+  EXPECT_TRUE(ctl::check_readiness(options, status));
 }
 
 TEST(CtlStatus, AcceptsARelayThatHasNoVoters) {
