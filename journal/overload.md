@@ -26,13 +26,15 @@ A wrong refusal is an outage, so each known way to overestimate the load has its
 |---|---|
 | A preempted worker | The load is at most the thread's CPU time |
 | A stopped vCPU, which the guest may charge to the thread | It is also at most 1.5 times the frames' count times the cost of the **median** frame |
-| A burst of setups | The time for commands is subtracted, and only the handling of frames is timed |
+| A burst of setups | The time for commands is subtracted, and so are eight packets per command, which are the new legs' first |
 | Position reports and timers for many quiet legs | The factor of 1.5 |
 | The fixed cost of a poll at a low load | No load while the median frame's poll has under 32 frames and takes under 100 µs. No capacity below half of the limit |
 | Catching up after a stall | The median of nine windows of 50 ms |
-| A flood | Frames of no call are subtracted |
+| A flood, or ng requests | At most two frames count per forwarded packet |
 
 The first version required 32 frames per poll. A worker that runs the kernel's transmit path for each frame has smaller polls when it is nearly full, so the poll's duration now counts too.
+It also subtracted only the frames that were dropped as foreign. But while the kernel forwards, a worker's frames are mostly ng requests and the first packets of legs, which grow with the setup rate and not with the calls.
+A burst on an idle relay would have given a tiny capacity. This was found by reading the code.
 
 **In the kernel**, the program times one frame in 61. The driver's part is invisible to it; on veth that is 23 to 26% of the program's time, so the sum is multiplied by 1.25. Rejected without building them:
 
@@ -50,6 +52,9 @@ The first version required 32 frames per poll. A worker that runs the kernel's t
 | **Rises by at most 2% per second after the limit was reached** | 57,000 to 62,000 | 3.5e-6 | 30 ms | 0.9 and 3.4 ms |
 
 The CPU's speed varied by a third within seconds, and calls that were admitted in a fast second stayed for the slow ones. The host differed between the two runs, so the rule may not explain all of the gain.
+
+With the XDP port, `media.kernel_forwarding = false` and the defaults otherwise, one worker was held at 5,400 calls, of 13,000 offered. Its gaps were below 15 ms from then on; the run's loss of 6e-3 had a stall of the whole lab before that.
+The kernel's meter was tried with a limit of 4%, which held the calls at 12,000 of 21,000. The lab cannot saturate that path, because its feeders cost more than the relay and move between CPUs.
 
 ## The control thread
 

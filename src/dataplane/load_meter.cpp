@@ -16,15 +16,16 @@ constexpr double kMaxWorkerOverheadFactor = 1.5;
 // The driver's work precedes and follows the XDP program. See journal/overload.md.
 constexpr double kDriverOverheadFactor = 1.25;
 constexpr std::uint64_t kMinTimedPacketCount = 32;
+// A leg's first packets are expensive, and need a worker even if the kernel forwards. This many packets per command
+// belong to setups, and not to the load of established calls.
+constexpr std::uint64_t kPacketsPerCommand = 8;
+// A packet of a direct call is handled by the workers of both legs.
+constexpr std::uint64_t kMaxFramesPerPacket = 2;
 
-// Returns how many frames belonged to no call.
-std::uint64_t count_junk_frames(const Counters& counters) {
-  using enum DropReason;
-  std::uint64_t count = 0;
-  for (const DropReason reason : {malformed_frame, bad_checksum, other_destination, unknown_leg, wrong_source}) {
-    count += counters.get_drop_count(reason);
-  }
-  return count;
+// Includes those that a saturated worker has found too old.
+std::uint64_t count_media_packets(const Counters& counters) {
+  return counters.to_engine_packet_count + counters.to_remote_packet_count +
+         counters.get_drop_count(DropReason::queued_during_stall);
 }
 
 std::uint64_t count_forwarded_packets(const port::KernelCounters& counters) {
@@ -33,7 +34,12 @@ std::uint64_t count_forwarded_packets(const port::KernelCounters& counters) {
 
 }  // namespace
 
-double WorkerLoadMeter::estimate_frame_time_s(std::uint64_t junk_count) {
+void WorkerLoadMeter::record_commands(std::size_t command_count, Duration duration) {
+  command_count_ += command_count;
+  command_time_ += duration;
+}
+
+double WorkerLoadMeter::estimate_frame_time_s(std::uint64_t max_frame_count) {
   if (polls_.size() < kMinPollCount) return 0;
   std::ranges::sort(polls_, {}, &Poll::get_frame_cost_s);
   std::uint64_t frame_count = 0;
@@ -41,14 +47,16 @@ double WorkerLoadMeter::estimate_frame_time_s(std::uint64_t junk_count) {
   auto median = polls_.begin();
   for (std::uint64_t count = median->frame_count; 2 * count < frame_count;) count += (++median)->frame_count;
   if (median->frame_count < kMinFrameCount && median->duration < kMinPollDuration) return 0;
-  return median->get_frame_cost_s() * (frame_count - std::min(junk_count, frame_count));
+  return median->get_frame_cost_s() * std::min(frame_count, max_frame_count);
 }
 
 double WorkerLoadMeter::finish_window(TimePoint now, Duration cpu_time, const Counters& counters) {
   const Duration elapsed_time = now - std::exchange(start_time_, now);
   const Duration busy_time = cpu_time - std::exchange(cpu_time_, cpu_time) - std::exchange(command_time_, {});
-  const std::uint64_t junk_count = count_junk_frames(counters);
-  const double frame_time_s = estimate_frame_time_s(junk_count - std::exchange(junk_count_, junk_count));
+  const std::uint64_t total_count = count_media_packets(counters);
+  const std::uint64_t packet_count = total_count - std::exchange(media_count_, total_count);
+  const std::uint64_t setup_count = std::min(kPacketsPerCommand * std::exchange(command_count_, 0), packet_count);
+  const double frame_time_s = estimate_frame_time_s(kMaxFramesPerPacket * (packet_count - setup_count));
   polls_.clear();
   const double packet_time_s = std::min(to_seconds(busy_time), kMaxWorkerOverheadFactor * frame_time_s);
   return std::clamp(packet_time_s / to_seconds(elapsed_time), 0.0, 1.0);

@@ -17,7 +17,7 @@ class WorkerLoadMeter {
   explicit WorkerLoadMeter(TimePoint now) : start_time_(now) {}
 
   // These two take elapsed times, which may include a preemption.
-  void record_commands(Duration duration) { command_time_ += duration; }
+  void record_commands(std::size_t command_count, Duration duration);
   void record_frames(std::size_t frame_count, Duration duration) { polls_.push_back({frame_count, duration}); }
 
   bool is_window_complete(TimePoint now) const { return now >= start_time_ + kLoadWindow; }
@@ -32,14 +32,15 @@ class WorkerLoadMeter {
     double get_frame_cost_s() const { return to_seconds(duration) / frame_count; }
   };
 
-  // Returns the seconds that the window's frames, less `junk_count`, take at the cost of the median frame.
-  double estimate_frame_time_s(std::uint64_t junk_count);
+  // Returns the seconds that the window's frames, at most `max_frame_count`, take at the cost of the median frame.
+  double estimate_frame_time_s(std::uint64_t max_frame_count);
 
   TimePoint start_time_;
   // At start_time_.
   Duration cpu_time_{};
-  std::uint64_t junk_count_ = 0;
+  std::uint64_t media_count_ = 0;
   // The rest is for the current window.
+  std::uint64_t command_count_ = 0;
   Duration command_time_{};
   std::vector<Poll> polls_;
 };

@@ -33,8 +33,11 @@ Duration Worker::poll_queues(WorkerLoadMeter* load_meter) {
   channel.progress_time.store(context_.now, std::memory_order_relaxed);
 
   const auto read_meter_clock = [&] { return load_meter != nullptr ? shared.read_clock() : context_.now; };
+  const std::size_t command_count = std::min(channel.commands.read_available(), kMaxCommandsPerPoll);
   const bool has_applied_commands = apply_commands();
-  if (load_meter != nullptr && has_applied_commands) load_meter->record_commands(read_meter_clock() - context_.now);
+  if (load_meter != nullptr && has_applied_commands) {
+    load_meter->record_commands(command_count, read_meter_clock() - context_.now);
+  }
   channel.bindings.consume_all([&](const NeighborBinding& binding) {
     if (binding.mac == MacAddress{}) return sbcs_.record_echo_reply(binding.address);
     sbcs_.record_reply(binding.address);

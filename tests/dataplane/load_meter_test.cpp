@@ -9,6 +9,7 @@ class WorkerLoadMeterTest : public testing::Test {
  protected:
   void record_polls(int poll_count, std::size_t frame_count, Duration duration) {
     for (int index = 0; index < poll_count; ++index) meter.record_frames(frame_count, duration);
+    counters.to_engine_packet_count += poll_count * frame_count;
   }
 
   // The worker has used `cpu_share` of the window.
@@ -45,7 +46,7 @@ TEST_F(WorkerLoadMeterTest, FewFramesThatAreExpensiveAreLoad) {
 
 TEST_F(WorkerLoadMeterTest, CommandsAreNoLoad) {
   record_polls(100, 1000, 200us);
-  meter.record_commands(25ms);
+  meter.record_commands(100, 25ms);
   EXPECT_NEAR(finish_window(1), 0.5, 1e-6);
 }
 
@@ -67,10 +68,18 @@ TEST_F(WorkerLoadMeterTest, PreemptionIsNoLoad) {
   EXPECT_EQ(finish_window(1), 0);
 }
 
-TEST_F(WorkerLoadMeterTest, FramesOfNoCallAreNoLoad) {
-  record_polls(100, 2000, 400us);
-  counters.drop_counts[to_underlying(DropReason::unknown_leg)] = 180'000;
-  EXPECT_NEAR(finish_window(0.9), 0.12, 1e-6);
+TEST_F(WorkerLoadMeterTest, FramesThatAreNotForwardedAreNoLoadUnlessTheyWereTooOld) {
+  for (const auto reason : {DropReason::unknown_leg, DropReason::queued_during_stall}) {
+    for (int index = 0; index < 100; ++index) meter.record_frames(2000, 400us);
+    counters.drop_counts[to_underlying(reason)] = 200'000;
+    EXPECT_NEAR(finish_window(0.9), reason == DropReason::unknown_leg ? 0 : 0.9, 1e-6);
+  }
+}
+
+TEST_F(WorkerLoadMeterTest, FirstPacketsOfNewLegsAreNoLoad) {
+  record_polls(100, 40, 400us);
+  meter.record_commands(1000, 1ms);
+  EXPECT_EQ(finish_window(0.9), 0);
 }
 
 TEST(KernelLoadMeter, LoadIsThatOfTheBusiestCpuWithEnoughSamples) {
