@@ -3,47 +3,21 @@
 
 import argparse
 import json
-import os
-import shutil
-import struct
 import subprocess
 import tempfile
 import time
 from collections import defaultdict
 from pathlib import Path
-from typing import Iterable, NamedTuple
+from typing import Iterable
 
-# The layout of lab/traffic/record_store.hpp and of GapRecord in lab/traffic/records.hpp.
-CHUNK_SIZE = 128 * 1024
-CHUNK_HEADER = struct.Struct("<II56x")
-GAP_RECORD_TYPE = 1
-GAP_RECORD = struct.Struct("<I4x" + "qqH2xH2x" * 2)
-
-
-class Gap(NamedTuple):
-    stream: int
-    previous_arrival_ns: int
-    previous_send_ns: int
-    previous_index: int
-    previous_epoch: int
-    arrival_ns: int
-    send_ns: int
-    packet_index: int
-    epoch: int
+from gap_records import Gap, link_records, read_gaps
 
 
 def read_gaps_by_epoch(record_directory: Path) -> dict[int, list[Gap]]:
     gaps = defaultdict(list)
-    for path in record_directory.iterdir():
-        content = path.read_bytes()
-        for offset in range(0, len(content), CHUNK_SIZE):
-            record_type, record_count = CHUNK_HEADER.unpack_from(content, offset)
-            if record_type != GAP_RECORD_TYPE:
-                continue
-            start = offset + CHUNK_HEADER.size
-            for gap in map(Gap._make, GAP_RECORD.iter_unpack(content[start:start + record_count * GAP_RECORD.size])):
-                if gap.epoch != gap.previous_epoch:
-                    gaps[gap.epoch].append(gap)
+    for gap in read_gaps(record_directory):
+        if gap.epoch != gap.previous_epoch:
+            gaps[gap.epoch].append(gap)
     return gaps
 
 
@@ -67,8 +41,7 @@ def run_scenario(lab_program: str, scenario: str, directory: Path) -> None:
     command = [lab_program, "run", scenario, f"--state-dir={directory}/state", f"--report={directory}/report.json"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
         time.sleep(4)
-        settings = json.loads((directory / "state/lab-settings.json").read_text())
-        shutil.copytree(Path(settings["scratch_directory"]) / "records", directory / "records", copy_function=os.link)
+        link_records(directory / "state", directory / "records")
 
 
 def main() -> None:
