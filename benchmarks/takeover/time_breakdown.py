@@ -27,6 +27,8 @@ PROFILE_FREQUENCY_HZ = 1000
 # A full-rate stream's last packet before a fault was sent within this time of it.
 MAX_PACKET_AGE_S = 0.045
 FIRST_KERNEL_ADDRESS = 1 << 63
+# Matches the name of a configuration file, or the arguments of a reference engine.
+NODE_PATTERN = re.compile(r"(relay|engine)(?:-|\0--state-dir\0.*\0--index\0)(\d+)")
 THREAD_CLASS_PATTERN = re.compile(r"control|worker|engine-media")
 
 
@@ -62,12 +64,12 @@ def list_threads(state_directory: Path) -> list[Thread]:
     for process_directory in Path("/proc").glob("[0-9]*"):
         with suppress(FileNotFoundError, ProcessLookupError):
             command = (process_directory / "cmdline").read_text(errors="replace")
-            node = re.search(r"(relay|engine)-\d+", command)
+            node = NODE_PATTERN.search(command)
             if node is None or str(state_directory) not in command:
                 continue
             for task_directory in (process_directory / "task").iterdir():
                 if thread_class := THREAD_CLASS_PATTERN.match((task_directory / "comm").read_text()):
-                    threads.append(Thread(node[0], thread_class[0], int(task_directory.name)))
+                    threads.append(Thread(f"{node[1]}-{node[2]}", thread_class[0], int(task_directory.name)))
     return threads
 
 
@@ -154,7 +156,7 @@ def describe_fault(fault_time_s: float, trace: Trace) -> str:
         is_at_sbc = gap.stream % 2 == 1
         has_moved = (gap.epoch, gap.sender) != (gap.previous_epoch, gap.previous_sender)
         if (is_at_sbc and has_moved and gap.previous_send_ns / 1e9 > fault_time_s - MAX_PACKET_AGE_S
-                and 0 <= gap.arrival_ns / 1e9 - fault_time_s < WINDOW_S):
+                and gap.previous_arrival_ns < gap.arrival_ns and 0 <= gap.arrival_ns / 1e9 - fault_time_s < WINDOW_S):
             resumption_times_s[gap.sender].append(gap.arrival_ns / 1e9)
     if not events or not resumption_times_s:
         return "no stream moved"
