@@ -11,7 +11,7 @@ from typing import Iterator, NamedTuple
 CHUNK_SIZE = 128 * 1024
 CHUNK_HEADER = struct.Struct("<II56x")
 GAP_RECORD_TYPE = 1
-GAP_RECORD = struct.Struct("<I4x" + "qqHHH2x" * 2)
+GAP_RECORD = struct.Struct("<I4x" + "qqHHH2x" * 2 + "8x")
 
 
 class Gap(NamedTuple):

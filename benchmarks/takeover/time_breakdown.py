@@ -156,7 +156,7 @@ def describe_fault(fault_time_s: float, trace: Trace) -> str:
         is_at_sbc = gap.stream % 2 == 1
         has_moved = (gap.epoch, gap.sender) != (gap.previous_epoch, gap.previous_sender)
         if (is_at_sbc and has_moved and gap.previous_send_ns / 1e9 > fault_time_s - MAX_PACKET_AGE_S
-                and gap.previous_arrival_ns < gap.arrival_ns and 0 <= gap.arrival_ns / 1e9 - fault_time_s < WINDOW_S):
+                and 0 <= gap.arrival_ns / 1e9 - fault_time_s < WINDOW_S):
             resumption_times_s[gap.sender].append(gap.arrival_ns / 1e9)
     if not events or not resumption_times_s:
         return "no stream moved"
