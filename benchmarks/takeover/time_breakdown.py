@@ -24,8 +24,7 @@ WINDOW_S = 0.4
 DISCOVERY_LEAD_S = 0.3
 SCHEDULER_SAMPLE_INTERVAL_S = 0.004
 PROFILE_FREQUENCY_HZ = 1000
-# A full-rate stream's last packet before a fault was sent within this time of it.
-MAX_PACKET_AGE_S = 0.045
+PTIME_S = 0.02
 FIRST_KERNEL_ADDRESS = 1 << 63
 # Matches the name of a configuration file, or the arguments of a reference engine.
 NODE_PATTERN = re.compile(r"(relay|engine)(?:-|\0--state-dir\0.*\0--index\0)(\d+)")
@@ -149,14 +148,22 @@ def format_activity(threads: list[Thread], start_s: float, end_s: float, trace: 
     return "/".join(f"{100 * duration_s / (end_s - start_s) / len(threads):.0f}" for duration_s in durations_s)
 
 
+def is_caused_by_fault(gap: Gap, fault_time_s: float) -> bool:
+    """Returns whether the fault interrupted a stream toward an SBC whose sender did not pause for a digit."""
+    index_step = (gap.packet_index - gap.previous_index) % 65536
+    has_same_sender = gap.sender == gap.previous_sender
+    has_paused = has_same_sender and (gap.send_ns - gap.previous_send_ns) / 1e9 > (index_step + 0.5) * PTIME_S
+    is_interrupted = not has_same_sender or gap.epoch != gap.previous_epoch or index_step > 1
+    return (gap.stream % 2 == 1 and is_interrupted and not has_paused
+            and gap.previous_send_ns / 1e9 > fault_time_s - 2 * PTIME_S
+            and 0 <= gap.arrival_ns / 1e9 - fault_time_s < WINDOW_S)
+
+
 def describe_fault(fault_time_s: float, trace: Trace) -> str:
     events = sorted(event for event in trace.events if 0 <= event.time_s - fault_time_s < WINDOW_S)
     resumption_times_s: dict[int, list[float]] = defaultdict(list)
     for gap in trace.gaps:
-        is_at_sbc = gap.stream % 2 == 1
-        has_moved = (gap.epoch, gap.sender) != (gap.previous_epoch, gap.previous_sender)
-        if (is_at_sbc and has_moved and gap.previous_send_ns / 1e9 > fault_time_s - MAX_PACKET_AGE_S
-                and 0 <= gap.arrival_ns / 1e9 - fault_time_s < WINDOW_S):
+        if is_caused_by_fault(gap, fault_time_s):
             resumption_times_s[gap.sender].append(gap.arrival_ns / 1e9)
     if not events or not resumption_times_s:
         return "no stream moved"
@@ -196,7 +203,8 @@ def main() -> None:
     worst_gaps_ms: dict[int, float] = defaultdict(float)
     for fault in report["faults"]:
         worst_gaps_ms[round(fault["at_s"])] = max(worst_gaps_ms[round(fault["at_s"])], fault["worst_gap_ms"])
-    print("worst gaps", *(f"{gap_ms:.0f}" for gap_ms in worst_gaps_ms.values()), "passed", report["passed"])
+    print("worst gaps", *(f"{gap_ms:.0f}" for gap_ms in worst_gaps_ms.values()), "passed", report["passed"],
+          {name: count for name, count in report["violations"].items() if count})
 
 
 if __name__ == "__main__":
