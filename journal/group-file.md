@@ -32,9 +32,12 @@ issue its own certificate, so no workstation holds a key whose loss would stop t
 ## What writing the tests found
 
 - The runbook said to run `ctl wait --voters N` before stopping removed voters. That is a minimum, so it returned at once after a removal. `--max-voters` now waits.
+- One of nine runs of the guide's test failed: after two outages in a row, `ctl wait` had accepted a standby that still counted as lossy, and the switchover to it was refused.
+  The test now waits until that relay's delivery score has recovered.
 - A first tester found errors that named a line of the deleted staging file. They now name the service and the key.
 
 ## The demo
 
 With `pomona-engine` and two legs per call, it has half as many calls per core as before. Beside builds at a load average of about 85, 9 of 10 runs on two and three cores passed.
 In the other, the lab reported that it had been unable to send 1.9% of its packets.
+With four cores it uses 2.0 of them, and the earlier demo 1.9.

@@ -76,7 +76,8 @@ def connect_machines(machines: Machines) -> None:
         machines[name].connect_to("eth1", switch, f"swp{8 + index}")
     switch.run_script("ip link add media type bridge; ip link set media up\n"
                       "for number in {1..9}; do ip link set swp$number master media up; done")
-    machines["admin"].run_script("ip address add 198.51.100.130/24 dev eth1; ip link set eth1 up")
+    machines["admin"].run_script("ip address add 198.51.100.130/24 dev eth1; ip link set eth1 up\n"
+                                 "command -v curl || apt-get install --yes --no-install-recommends curl")
 
 
 def read_blocks(heading: str, path: Path = GUIDE_PATH) -> list[str]:
@@ -197,6 +198,18 @@ def run_ctl(machines: Machines, arguments: str) -> str:
     return machines["admin"].run_script(f". ./pomona.env; pomona ctl --timeout-s {TIMEOUT_S} {arguments}")
 
 
+def activate_first_relay(machines: Machines, voter_count: int) -> None:
+    """An earlier fault can lower its delivery score for longer than the active's, and it is then no successor."""
+    def has_full_score() -> bool:
+        metrics = machines["admin"].run_script("curl --silent --cacert ca.crt --oauth2-bearer $(cat monitoring.token) "
+                                               "https://192.0.2.10:8400/metrics || true")
+        return any(float(score) >= 0.99 for score in re.findall(r"(?m)^pomona_delivery_score\S* (.*)", metrics))
+
+    wait_until(has_full_score, "relay-0 has recovered from the earlier faults", TIMEOUT_S)
+    run_ctl(machines, f"wait --standbys 2 --voters {voter_count} --engines 3")
+    run_ctl(machines, "switchover --to relay-0")
+
+
 def start_echo_call(admin: Machine, relay_address: str = "192.0.2.10") -> RtpEndpoint:
     def open_admin_socket(port: int, address: str) -> socket.socket:
         udp_socket = open_socket(f"/proc/{admin.init_pid}/ns/net", socket.AF_INET, socket.SOCK_DGRAM)
@@ -227,8 +240,7 @@ def list_host_ports(*indexes: int) -> list[str]:
 def check_site_loss(machines: Machines, endpoints: list[RtpEndpoint]) -> None:
     """Three of five voters are lost. The survivors carry the calls and admit more, and the three then rejoin."""
     survivor, lost_names = machines["host-1"], ["host-0", "host-2", "witness-0"]
-    run_ctl(machines, "wait --standbys 2 --voters 5 --engines 3")
-    run_ctl(machines, "switchover --to relay-0")
+    activate_first_relay(machines, voter_count=5)
     machines["switch"].run_script(format_port_filter(*list_host_ports(0, 2), "witness-0", "swp8"))
     for name in lost_names:
         # With a stop job pending, systemd does not restart what is killed. A unit may have stopped by then.
@@ -263,8 +275,7 @@ def check_host_failures(machines: Machines) -> None:
                               names))
 
     def check_audio(description: str, apply_fault: Callable[[], None], max_gap_s: float, voter_count: int = 5) -> None:
-        run_ctl(machines, f"wait --standbys 2 --voters {voter_count} --engines 3")
-        run_ctl(machines, "switchover --to relay-0")
+        activate_first_relay(machines, voter_count)
         for endpoint, source in sources.items():
             endpoint.receive_packets()
             source.packets, source.time_s, source.timestamp = [], 0, int(time.monotonic() * 8000)
