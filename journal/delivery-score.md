@@ -35,14 +35,16 @@ Those without figures were decided by argument.
 
 ## Measurements
 
-On three cores of a machine with a load average above 100, with 300 calls at the full rate on the segment, one run each:
+On three or four cores of a machine with a load average of about 100, with 300 calls at the full rate on the segment:
 
-| Fault | Left after |
+| Fault | Result |
 |---|---|
-| 3% loss at an engine | 797 ms |
-| 10% loss at the active | 456 ms |
-| An SBC with a quarter of the legs, for the active only | A gap of 241 ms |
-| The active's media link, four cuts | 10.9 to 16.3 ms of silence, and gaps of 41 to 42 ms |
+| 3% loss at an engine | Left after 797 and 786 ms |
+| 10% loss at the active | Left after 456 and 487 ms |
+| An SBC with a quarter of the legs, for the active only | Gaps of 241 and 242 ms. Before: the whole fault |
+| Four cuts of the active's media link, at 5 setups/s | Gaps of 22 to 23 ms |
+| The same at 2,000 setups/s, in two runs | 30 to 42 ms, after 10 to 16 ms of silence. The cause of the difference was not traced |
+| No fault: 14 runs of 8 s beside three busy loops, half of them on XDP | No handover and no drain |
 
 In virtual time, the successor of a cut link serves within 20 ms.
 
@@ -57,5 +59,5 @@ In virtual time, the successor of a cut link serves within 20 ms.
 
 - A group without engines measures no loss. Loss on the path to an SBC is not measured, because SBCs limit their ICMP rate.
 - An active that an SBC has never answered takes it for one that answers nobody.
-- A flapping path of one SBC, or one that is dead for all relays, already costs the factor 0.75 on every relay. A second SBC then counts only with its share.
+- An SBC that is dead for all relays already costs the factor 0.75 on every relay. A second SBC then counts only with its share.
 - A standby of release 0.2.0 reports nothing about the SBCs, so it may get the role once when an SBC fails for all.
