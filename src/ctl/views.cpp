@@ -84,9 +84,17 @@ json::value format_duration(const char* key, const json::value& call) {
   return json::value(fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60));
 }
 
-json::value collect_leg_values(const char* key, const json::value& call) {
+// An opaque leg has its media type instead.
+json::value get_leg_codec(const json::value& leg) {
+  const json::value* const media_type = leg.as_object().if_contains("opaque");
+  return media_type != nullptr ? json::value(fmt::format("({})", std::string_view(media_type->as_string())))
+                               : leg.at("codec");
+}
+
+json::value collect_leg_values(const std::function<json::value(const json::value&)>& get_value,
+                               const json::value& call) {
   json::array values;
-  for (const json::value& leg : call.at("legs").as_array()) values.push_back(leg.at(key));
+  for (const json::value& leg : call.at("legs").as_array()) values.push_back(get_value(leg));
   return values;
 }
 
@@ -163,7 +171,7 @@ std::string format_record(const json::value& record) {
   text += format_recordings(record) + '\n';
   text += format_list(record.at("legs"), {{"LOCAL", "/local"},
                                           {"REMOTE", "/remote"},
-                                          {"CODEC", "/codec"},
+                                          {"CODEC", get_leg_codec},
                                           {"TAG", "/tag"},
                                           {"LABEL", "/label"},
                                           {"DETACHED", "/detached"},
@@ -258,12 +266,13 @@ std::string format_engines(const json::value& response) {
 }
 
 std::string format_calls(const json::value& response) {
-  return format_list(response.at("calls"), {{"ID", "/id"},
-                                            {"SERVICE", "/service/type"},
-                                            {"ENGINE", get_call_engine},
-                                            {"AGE", std::bind_front(format_duration, "age_ms")},
-                                            {"CODECS", std::bind_front(collect_leg_values, "codec")},
-                                            {"REMOTES", std::bind_front(collect_leg_values, "remote")}});
+  return format_list(response.at("calls"),
+                     {{"ID", "/id"},
+                      {"SERVICE", "/service/type"},
+                      {"ENGINE", get_call_engine},
+                      {"AGE", std::bind_front(format_duration, "age_ms")},
+                      {"CODECS", std::bind_front(collect_leg_values, get_leg_codec)},
+                      {"REMOTES", std::bind_front(collect_leg_values, std::bind_front(find_value, "/remote"))}});
 }
 
 std::string format_call(const json::value& call) {
@@ -282,7 +291,7 @@ std::string format_call(const json::value& call) {
   return fields + format_recordings(call) + '\n' +
          format_list(call.at("legs"), {{"LOCAL", "/local"},
                                        {"REMOTE", "/remote"},
-                                       {"CODEC", "/codec"},
+                                       {"CODEC", get_leg_codec},
                                        {"DIRECTION", "/direction"},
                                        {"DETACHED", "/detached"},
                                        {"WRONG_SOURCE", "/statistics/wrong_source"}}) +

@@ -76,6 +76,15 @@ TEST_F(Ctl, ShowsWhichFailuresTheGroupSurvivesAndWaitsForVoters) {
   EXPECT_THAT(run_command("wait --max-voters 1 --timeout-s 1"), HasSubstr("2 voters are voting, expected at most 1"));
 }
 
+TEST_F(Ctl, ShowsTheMediaTypeOfAnOpaqueLegAsItsCodec) {
+  backend.allow_direct_calls();
+  send_request("PUT /v1/calls/fax", R"({"service": {"type": "bridge"}, "legs": [
+      {"remote": "198.18.0.10:4000", "codec": "PCMU", "opaque": "image"},
+      {"remote": "198.18.0.10:5000", "opaque": "image"}]})");
+  EXPECT_THAT(run_command("calls list"), AllOf(HasSubstr("(image)"), testing::Not(HasSubstr("PCMU"))));
+  EXPECT_THAT(run_command("calls show fax"), HasSubstr("198.18.0.10:4000  (image)"));
+}
+
 TEST_F(Ctl, ShowsAndDeletesCall) {
   config.relays = {{RelayId{0}, "relay-0", url}};
   config.groups.resize(1);
