@@ -210,7 +210,7 @@ Result<> select_answered_streams(Description& description, const proto::Offer& o
   for (const proto::Media* offered : offered_streams) {
     const std::optional<std::uint32_t> line_index = find_answering_line(description, *offered, offered_streams);
     if (!line_index) continue;
-    const Result<> result = select_answering_stream(description, *line_index, *offered, offer, first_audio);
+    Result<> result = select_answering_stream(description, *line_index, *offered, offer, first_audio);
     if (!result && offered->pair_index() == 0) return result;
   }
   remove_repeated_endpoints(description, offer);
@@ -223,7 +223,7 @@ Result<> select_answered_streams(Description& description, const proto::Offer& o
 
 Result<> select_repeated_streams(Description& description, const Legs& current_legs,
                                  const OpaqueRestrictions& restrictions) {
-  if (const Result<> result = select_offered_streams(description, current_legs, restrictions); !result) return result;
+  if (Result<> result = select_offered_streams(description, current_legs, restrictions); !result) return result;
   sdp::Streams& streams = description.opaque_streams;
   if (!sdp::is_disabled(description.audio) && is_opaque(current_legs[0])) {
     const Result<proto::Media> stream = sdp::read_opaque_stream(description, description.audio.line_index());
