@@ -290,6 +290,9 @@ components:
       properties:
         legs: {items: {required: [remote], anyOf: [{required: [codec]}, {required: [opaque]}]}}
         service: {required: [type]}
+      # Only a bridge has opaque legs.
+      if: {properties: {service: {properties: {type: {enum: [echo, prompt]}}}}}
+      then: {properties: {legs: {items: {properties: {opaque: {const: null}}}}}}
     CallFields:
       type: object
       additionalProperties: false
