@@ -366,7 +366,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        type: {enum: [echo, bridge, prompt], description: A bridge has two legs; the others have one.}
+        type: {enum: [echo, bridge, prompt], description: A bridge has two legs per stream; the others have one.}
         prompt: {type: string, maxLength: 255}
         loop: {type: boolean}
         record: {type: boolean}
