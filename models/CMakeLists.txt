@@ -43,3 +43,6 @@ add_model_tests(journal journal
   RULES unlisted_relay_fetches source_is_listed source_is_fenced epoch_is_stored write_before_confirmation
     journal_identifier majority_is_listed confirm_before_listing commit_on_all_listed all_listed_are_lost
     newest_disk_copy loss_is_logged_before_listing)
+add_model_tests(anchors anchors
+  RULES committed_window pending_window reported_position pin_has_changed pin_is_committed initial_window
+    start_above_window)

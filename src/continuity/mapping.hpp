@@ -61,6 +61,8 @@ enum class Window : std::uint8_t {
   // audio packet, so that further takeovers in between do not each add a window to the step that the SBC sees.
   // It also applies from a change of the clock rate.
   provisional,
+  // As wide as a full one. It is committed with the leg's rule, before any packet, and has no anchor.
+  initial,
 };
 
 // Whose clock the output timestamps follow.
@@ -125,6 +127,10 @@ struct Mapping {
 
   bool operator==(const Mapping&) const = default;
 };
+
+// Returns the first mapping of a leg that the active of `epoch` creates at `now`. The output's first counters are
+// derived from `ssrc`.
+Mapping make_initial_mapping(Ssrc ssrc, std::uint32_t clock_rate, std::uint16_t ptime_ms, Epoch epoch, StreamTime now);
 
 EncodedMapping encode_mapping(const Mapping& mapping);
 // Returns nullopt unless `encoded` is a mapping of this version with values in range.

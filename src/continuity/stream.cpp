@@ -7,8 +7,6 @@ namespace {
 
 // After a source change, packets of the previous source can be reordered ones for this long.
 constexpr StreamTime kSourceOverlap = 200ms;
-// With the lease that precedes a takeover, this covers the longest wait for a reordered packet.
-constexpr StreamTime kMaxDelayAcrossTakeover = 45ms;
 
 // A reservation for inserted events changes the sequence offset, but not the anchor.
 bool is_same_anchor(Anchor left, const Anchor& right) {
@@ -19,7 +17,9 @@ bool is_same_anchor(Anchor left, const Anchor& right) {
 }  // namespace
 
 void Stream::set_parameters(const StreamParameters& parameters) {
-  if (parameters.pin_token != parameters_.pin_token) {
+  const bool changes_pin = parameters.pin_token != parameters_.pin_token;
+  const Epoch pin_epoch = changes_pin ? parameters.pin_epoch : parameters_.pin_epoch;
+  if (changes_pin) {
     local_.digits.end_source();
     local_.sequencer.end_source();
     if (local_.proposal && mapping_ && local_.proposal->digit != mapping_->digit) {
@@ -30,6 +30,7 @@ void Stream::set_parameters(const StreamParameters& parameters) {
   check_invariant(parameters.payload_types.get_default_clock_rate() != 0 && parameters.ptime_ms != 0,
                   "the default clock rate and ptime_ms are positive");
   parameters_ = parameters;
+  parameters_.pin_epoch = pin_epoch;
   disable_fast_path();
 }
 
@@ -39,6 +40,7 @@ void Stream::install_mapping(const Mapping& mapping) {
   // A final report can overtake its active's last commit. The older position stays, so that the report still expires.
   has_final_report_ &= mapping.position_epoch == received_epoch_ &&
                        abs(mapping.position.time - received_position_.time) <= kPositionLifetime;
+  const bool ends_local_anchor = mapping == local_.proposal && local_.has_local_anchor && !is_proposal_awaited();
   if (mapping == local_.proposal) {
     clear_proposal();
   } else {
@@ -59,6 +61,8 @@ void Stream::install_mapping(const Mapping& mapping) {
   passed_ = has_final_report_ ? get_later_counters(passed_, mapping.passed) : mapping.passed;
   revision_ = mapping.revision;
   disable_fast_path();
+  // Its latest packet would have made it steady. Until the next one, each report would otherwise read its digits.
+  local_.is_steady = ends_local_anchor && mapping.timing == Timing::source;
 }
 
 std::optional<Mapping> Stream::take_proposal(const Context& context) {
@@ -81,10 +85,8 @@ bool Stream::is_late_or_duplicate(const packet::RtpHeader& header, const Context
   }
   if (local_.epoch != context.epoch || local_.is_position_inherited) return false;
   if (is_current_source(header.ssrc)) return is_behind(hot_.sequence_offset);
-  // start_source may have sent the first packet of the pending anchor.
-  return local_.proposal && local_.proposal->anchor.source_ssrc == header.ssrc &&
-         local_.proposal->anchor.first_sequence == hot_.highest_sequence &&
-         is_behind(local_.proposal->anchor.sequence_offset);
+  return local_.has_local_anchor && local_.proposal->anchor.source_ssrc == header.ssrc &&
+         is_behind(hot_.sequence_offset);
 }
 
 bool Stream::precedes_sent_packet(const packet::RtpHeader& header, const Context& context) {
@@ -105,19 +107,20 @@ Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payl
   if (!is_event && precedes_source_change(header, arrival_time)) return Verdict::late_or_duplicate;
   // After a recovery, only an anchor that still applies shows whether the previous active has sent a later packet.
   if (local_.is_position_inherited && !context.predecessor_clock_lead && !context.follows_switchover &&
-      header.ssrc == mapping_->anchor.source_ssrc &&
+      has_mapping() && header.ssrc == mapping_->anchor.source_ssrc &&
       (local_.lacks_offsets || (is_event && has_anchor_of_earlier_pin())) &&
       arrival_time < context.predecessor_end_time + kMaxDelayAcrossTakeover) {
     return Verdict::late_or_duplicate;
   }
   if (!mapping_) {
-    // The output starts with the first source's own values.
+    // Without an initial window, the output starts with the first source's own values.
     hot_.highest_sequence = header.sequence_number - 1U;
     set_audio_position(header.timestamp - to_ticks(get_ptime(), get_clock_rate()), arrival_time - get_ptime());
   }
   if (!is_event) local_.payload_size_units = to_payload_size_units(payload.size());
   InputPacket packet{header, payload, arrival_time, clock_rate};
-  const Verdict verdict = is_event ? translate_event(packet, context) : translate_audio(packet, context);
+  const Verdict verdict = local_.has_local_anchor ? translate_with_local_anchor(packet, context)
+ : is_event ? translate_event(packet, context) : translate_audio(packet, context);
   if (verdict == Verdict::hold) {
     // A pending proposal has now become urgent.
     repeat_proposal();
@@ -213,6 +216,11 @@ Mapping Stream::copy_mapping() const {
   const std::uint32_t sequence = hot_.highest_sequence + 1;
   Mapping mapping = mapping_.value_or(Mapping{
       .anchor = {.first_sequence = sequence, .first_timestamp = hot_.highest_timestamp}, .initial_sequence = sequence});
+  if (mapping.window == Window::initial) {
+    mapping.window = Window::full;
+    // Takeovers may have raised the position. No sender report has stated a packet count yet.
+    if (!local_.has_sent_packet) mapping.initial_sequence = sequence;
+  }
   // A digit in progress keeps its timestamp if the offset changes.
   if (const auto digit = local_.digits.get_latest_digit(); digit && !local_.is_digit_anchor_unused) {
     mapping.digit = digit;
@@ -254,7 +262,7 @@ void Stream::propose_mapping(Mapping mapping, const Context& context, std::optio
 
 void Stream::clear_proposal() {
   local_.proposal.reset();
-  local_.is_blocked = local_.is_at_position_limit = local_.has_unsent_proposal = false;
+  local_.is_blocked = local_.is_at_position_limit = local_.has_unsent_proposal = local_.has_local_anchor = false;
 }
 
 }  // namespace pomona::continuity

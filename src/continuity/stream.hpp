@@ -15,6 +15,8 @@ struct StreamParameters {
   std::uint8_t stagger = 0;
   // Signaling has stopped the stream.
   bool is_on_hold = false;
+  // The epoch in which this relay, as the active, got `pin_token`; 0 if it was not active then.
+  Epoch pin_epoch{};
 };
 
 // What all streams of the active relay have in common.
@@ -132,10 +134,12 @@ class Stream {
   void repeat_proposal() { local_.has_unsent_proposal = local_.proposal.has_value(); }
   // Returns whether all packets are held for the pending proposal.
   bool is_blocked() const { return local_.is_blocked; }
+  // Returns whether audio is already sent under the pending proposal.
+  bool has_local_anchor() const { return local_.has_local_anchor; }
   // Returns whether any packet waits for the pending proposal.
   bool is_proposal_awaited() const { return local_.is_blocked || local_.is_at_position_limit; }
-  bool has_anchor_of_earlier_pin() const { return mapping_ && mapping_->anchor.pin_token != parameters_.pin_token; }
-  bool has_mapping() const { return mapping_.has_value(); }
+  // Returns whether a relay has committed a mapping for a packet. The initial window does not count.
+  bool has_mapping() const { return mapping_ && mapping_->window != Window::initial; }
   bool is_event_type(std::uint8_t payload_type) const {
     return parameters_.payload_types.get_class(payload_type).is_event;
   }
@@ -177,6 +181,8 @@ class Stream {
     bool is_blocked : 1 = false;
     bool is_at_position_limit : 1 = false;
     bool has_unsent_proposal : 1 = false;
+    // Audio has been sent under the anchor of the pending proposal, whose offsets are in `hot_`.
+    bool has_local_anchor : 1 = false;
     // This relay has proposed an anchor, and sent no audio since.
     bool is_anchor_unused : 1 = false;
     // That anchor is the first of its source.
@@ -220,6 +226,8 @@ class Stream {
   static constexpr StreamTime kMaxTimestampAge = 10s;
   // A checkpoint falls due at this lead, which leaves the rest of the window as time to commit it.
   static constexpr StreamTime kTimestampThreshold = kTimestampWindow / 2;
+  // With the lease that precedes a takeover, this covers the longest wait for a reordered packet.
+  static constexpr StreamTime kMaxDelayAcrossTakeover = 45ms;
   // At this correction_score, a stream changes to Timing::relay. It changes back at 0.
   static constexpr std::uint8_t kMaxCorrectionScore = 35;
 
@@ -234,6 +242,7 @@ class Stream {
 
   // stream.cpp: sources, order and proposals.
   bool is_anchored() const;
+  bool has_anchor_of_earlier_pin() const { return has_mapping() && mapping_->anchor.pin_token != parameters_.pin_token; }
   bool is_current_source(Ssrc ssrc) const;
   bool is_previous_source(Ssrc ssrc) const;
   std::uint32_t get_clock_rate() const;
@@ -268,6 +277,14 @@ class Stream {
   Verdict propose_anchor(const Arrival& arrival, std::uint32_t clock_rate, const Context& context,
                          bool keeps_lag = false);
   void emit_audio(InputPacket& packet, RtpCounters counters);
+
+  // stream_local_anchor.cpp: audio that precedes the commit of its anchor.
+  bool permits_local_anchor() const;
+  bool may_use_local_anchor(const InputPacket& packet) const;
+  bool may_precede_local_anchor_audio(StreamTime arrival_time, const Context& context) const;
+  Verdict start_local_anchor(InputPacket& packet, StreamTime now);
+  Verdict translate_with_local_anchor(InputPacket& packet, const Context& context);
+  bool is_bounded_by_commit(RtpCounters counters, StreamTime now) const;
 
   // stream_window.cpp: checkpoints and the limits of the output.
   std::optional<Verdict> wait_for_window(const InputPacket& packet, RtpCounters counters, const Context& context);

@@ -25,6 +25,7 @@ Verdict Stream::translate_audio(InputPacket& packet, const Context& context) {
         is_late_audio(map_counters(packet.header), context.now)) {
       return Verdict::late_or_duplicate;
     }
+    if (may_precede_local_anchor_audio(packet.arrival_time, context)) return Verdict::late_or_duplicate;
     const std::uint32_t max_delay = to_ticks(kMaxReorderDelay, packet.clock_rate);
     if (local_.digits.has_overtaken_audio(packet.header, max_delay) || precedes_fixed_digit(packet.header, max_delay))
       return Verdict::late_or_duplicate;
@@ -203,26 +204,13 @@ void Stream::count_correction() {
   local_.correction_score = std::min<int>(local_.correction_score + kScorePerCorrection, kMaxCorrectionScore);
 }
 
-// The first packet under a new pin need not wait for its anchor. The pin is committed, so no relay resumes the previous
-// source, and one that lacks the anchor starts above the window. See journal/repin.md.
 Verdict Stream::start_source(InputPacket& packet, const Context& context) {
-  const bool may_precede_anchor = has_anchor_of_earlier_pin() && mapping_->anchor.pin_token != PinToken::none &&
-                                  packet.clock_rate == get_clock_rate() && !mapping_->is_provisional() &&
-                                  !local_.is_position_inherited && !local_.proposal;
+  const bool is_local = may_use_local_anchor(packet);
   local_.is_source_new = true;
   local_.digits.record_audio_source(packet.header.ssrc,
                                     is_anchored() ? mapping_->anchor.source_ssrc : packet.header.ssrc);
   propose_anchor(packet.get_arrival(), packet.clock_rate, context);
-  const RtpCounters start{local_.proposal->anchor.first_sequence, local_.proposal->anchor.first_timestamp};
-  if (!may_precede_anchor || !mapping_->permits_packet(start, context.now) ||
-      !is_within_positions(start, context.now)) {
-    return Verdict::hold;
-  }
-  local_.is_blocked = true;
-  // If another pin cancels the anchor, the offsets still show which packets this one has overtaken.
-  hot_.sequence_offset = local_.proposal->anchor.sequence_offset;
-  emit_audio(packet, start);
-  return Verdict::forward;
+  return is_local ? start_local_anchor(packet, context.now) : Verdict::hold;
 }
 
 Verdict Stream::restart_if_confirmed(const InputPacket& packet, const Context& context) {
@@ -263,7 +251,7 @@ Verdict Stream::propose_anchor(const Arrival& arrival, std::uint32_t clock_rate,
     const StreamTime due_time = time + std::min<StreamTime>(local_.peak_lead, 0ms);
     start.timestamp = get_later_serial(start.timestamp, mapping_->checkpoint.predict_timestamp(due_time));
   }
-  if (mapping_ && header.ssrc != mapping_->anchor.source_ssrc) {
+  if ((has_mapping() || local_.has_sent_packet) && header.ssrc != mapping_->anchor.source_ssrc) {
     local_.has_replaced_source = true;
     local_.previous_timestamp_offset = hot_.timestamp_offset;
   } else if (context.follows_switchover && is_anchored() && local_.proposal_count == 0 &&
@@ -273,7 +261,7 @@ Verdict Stream::propose_anchor(const Arrival& arrival, std::uint32_t clock_rate,
     local_.previous_first_timestamp = mapping_->anchor.first_timestamp;
   }
   std::uint32_t input_sequence = header.sequence_number;
-  if (mapping_ && header.ssrc == mapping_->anchor.source_ssrc) {
+  if (has_mapping() && header.ssrc == mapping_->anchor.source_ssrc) {
     input_sequence = get_later_serial(
         input_sequence, extend_sequence(header.sequence_number, hot_.highest_sequence - get_sequence_offset()));
   }

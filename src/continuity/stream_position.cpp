@@ -6,10 +6,17 @@ namespace pomona::continuity {
 // Discards what this relay knew under an earlier epoch. It runs on a stream's first use, not at the takeover.
 void Stream::enter_epoch(const Context& context) {
   if (local_.epoch != context.epoch) {
+    // No other active has sent a packet of a leg that was created in this epoch.
+    const bool is_new_leg = mapping_ && !has_mapping() && mapping_->position_epoch == context.epoch;
     local_ = {.epoch = context.epoch,
-              .is_position_inherited = mapping_.has_value(),
+              .is_position_inherited = mapping_ && !is_new_leg,
               .lacks_offsets = mapping_ && mapping_->timing == Timing::relay,
               .lacks_octet_count = mapping_.has_value()};
+    if (is_new_leg) {
+      local_.positions.add_position(mapping_->position);
+      hot_.highest_sequence = mapping_->checkpoint.sequence;
+      set_audio_position(mapping_->checkpoint.timestamp, mapping_->checkpoint.time);
+    }
     if (local_.lacks_offsets) local_.correction_score = kMaxCorrectionScore;
     hot_.epoch = static_cast<std::uint16_t>(context.epoch);
     disable_fast_path();

@@ -22,7 +22,7 @@ std::optional<SourceView> Stream::find_source(const Context& context) {
 
 std::optional<OutputView> Stream::find_output(const Context& context) {
   enter_epoch(context);
-  if (!mapping_) return std::nullopt;
+  if (!has_mapping()) return std::nullopt;
   return OutputView{mapping_->initial_sequence, hot_.highest_sequence, get_clock_rate()};
 }
 

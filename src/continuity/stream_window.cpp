@@ -127,8 +127,8 @@ Checkpoint Stream::make_stopped_checkpoint(std::uint32_t sequence, StreamTime no
 
 // The rate is the nominal one at first, and then the mean since the previous checkpoint.
 Checkpoint Stream::make_checkpoint(RtpCounters counters, StreamTime now) const {
-  std::uint32_t rate = mapping_ ? mapping_->checkpoint.packets_per_kilosecond : 1'000'000U / parameters_.ptime_ms;
-  if (mapping_ && now - mapping_->checkpoint.time >= kMinRateInterval && !local_.is_position_inherited) {
+  std::uint32_t rate = has_mapping() ? mapping_->checkpoint.packets_per_kilosecond : 1'000'000U / parameters_.ptime_ms;
+  if (has_mapping() && now - mapping_->checkpoint.time >= kMinRateInterval && !local_.is_position_inherited) {
     const Checkpoint& previous = mapping_->checkpoint;
     const std::int64_t packet_count = subtract_serial(counters.sequence, previous.sequence);
     rate =

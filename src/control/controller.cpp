@@ -108,8 +108,7 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   if (!executor_) return;
 
   advance_time(now);
-  if (const auto* proposal = std::get_if<dataplane::MappingProposal>(&event);
-      proposal != nullptr && !executor_->repin_anchors.offer_proposal(*proposal)) {
+  if (const auto* proposal = std::get_if<dataplane::MappingProposal>(&event)) {
     executor_->deferred_proposals.push_back(*proposal);
     if (proposal->is_urgent) commit_deferred_mappings(now);
   }
@@ -370,22 +369,17 @@ bool Controller::is_fence_overdue(TimePoint now) const {
 }
 
 TimePoint Controller::get_repin_batch_time() const {
-  const bool has_work = executor_ && (executor_->engines.has_planned_moves() || !executor_->repin_anchors.is_empty());
+  const bool has_work = executor_ && executor_->engines.has_planned_moves();
   return has_work && !replica_.is_backlogged() ? repin_window_.get_next_batch_time() : TimePoint::max();
 }
 
 void Controller::append_repin_batch(TimePoint now) {
-  if (executor_->engines.has_planned_moves()) {
-    for (const rules::Engine& engine : state_.get_table().get_engines()) {
-      if (!executor_->engines.has_silent_calls(engine)) continue;
-      effects_.send_to_dataplane(dataplane::ExpectRepin{engine.get_index()});
-    }
+  for (const rules::Engine& engine : state_.get_table().get_engines()) {
+    if (!executor_->engines.has_silent_calls(engine)) continue;
+    effects_.send_to_dataplane(dataplane::ExpectRepin{engine.get_index()});
   }
-  // Pins go first: a call has no audio without one, while an anchor is needed only by the second packet.
-  std::size_t size = executor_->engines.execute_planned_moves(RepinWindow::kBatchSize, now);
-  if (size == 0) size = executor_->repin_anchors.take_proposals(RepinWindow::kBatchSize, executor_->deferred_proposals);
-  commit_deferred_mappings(now);
-  // Every move and anchor may have become obsolete.
+  const std::size_t size = executor_->engines.execute_planned_moves(RepinWindow::kBatchSize, now);
+  // Every move may have become obsolete.
   if (state_.get_command_count() > 0) {
     repin_window_.record_batch(size, now);
     state_.get_transaction().repin_batch_size = size;

@@ -7,7 +7,6 @@
 #include "control/calls/acceptance_queue.hpp"
 #include "control/calls/call_service.hpp"
 #include "control/endpoints/outage_monitor.hpp"
-#include "control/engines/anchor_queue.hpp"
 #include "control/engines/engine_outbox.hpp"
 #include "control/engines/engine_supervisor.hpp"
 #include "control/engines/repin_window.hpp"
@@ -80,7 +79,6 @@ class Controller {
     CallService calls;
     EngineSupervisor engines;
     std::vector<dataplane::MappingProposal> deferred_proposals;
-    AnchorQueue repin_anchors;
     TimePoint capacity_refusal_time = TimePoint::min();
   };
 

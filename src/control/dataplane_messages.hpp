@@ -194,8 +194,6 @@ struct MappingProposal {
   EncodedMapping mapping;
   // Audio in progress waits for it. Otherwise it waits for the next request or probe round, and wakes no thread.
   bool is_urgent = true;
-  // The leg's committed anchor is that of an earlier pin.
-  bool follows_repin = false;
 };
 
 struct BarrierReached {

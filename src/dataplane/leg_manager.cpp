@@ -61,7 +61,8 @@ void LegManager::set_leg(const SetLeg& command) {
   sources_.set_candidates(command);
 
   leg.stream.set_parameters({stream_token, command.payload_types, command.ptime_ms,
-                             static_cast<std::uint8_t>(command.slot), !leg.sends_rtp_to_remote || command.is_opaque});
+                             static_cast<std::uint8_t>(command.slot), !leg.sends_rtp_to_remote || command.is_opaque,
+ context_.role.is_active ? context_.role.epoch : Epoch{}});
   release_held_frames(leg);
 }
 
@@ -195,13 +196,12 @@ void LegManager::send_proposals() {
     const auto mapping = leg->stream.take_proposal(context_.stream_context);
     if (!mapping) continue;
     Counters& counters = context_.channel.counters;
-    WorkerContext::add_count(leg->stream.is_blocked() ? counters.anchor_proposal_count
+    WorkerContext::add_count(leg->stream.is_blocked() || leg->stream.has_local_anchor() ? counters.anchor_proposal_count
                                                       : counters.checkpoint_proposal_count);
     const bool is_urgent = leg->stream.is_proposal_awaited() && leg->stream.has_mapping();
     context_.has_new_events |= is_urgent;
     context_.queue_event(MappingProposal{context_.role.epoch, *leg->slot, leg->outbound.ssrc, leg->inbound.pin_token,
-                                         continuity::encode_mapping(*mapping), is_urgent,
-                                         leg->stream.has_anchor_of_earlier_pin()});
+                                         continuity::encode_mapping(*mapping), is_urgent});
   }
   proposal_slots_.erase(proposal_slots_.begin(), slot);
 }

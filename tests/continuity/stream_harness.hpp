@@ -102,10 +102,18 @@ class StreamHarness {
     proposal = stream.take_proposal(context);
   }
 
+  // Commits the window that the control thread adds to a new leg's rule.
+  void install_initial_mapping() {
+    proposal = make_initial_mapping(Ssrc{0x8765'4321}, parameters.payload_types.get_default_clock_rate(),
+                                    parameters.ptime_ms, context.epoch, context.now);
+    commit_proposal();
+  }
+
   void expire_held_packets() { held_packets_.clear(); }
 
   void repin_call() {
     parameters.pin_token = PinToken{to_underlying(parameters.pin_token) + 1};
+    parameters.pin_epoch = context.epoch;
     stream.set_parameters(parameters);
     proposal.reset();
     held_packets_.clear();

@@ -28,6 +28,7 @@ enum class Action : std::uint8_t {
   reorder_audio,
   send_early_burst,
   switch_reports,
+  interrupt_repin,
   count
 };
 
@@ -93,6 +94,12 @@ class RandomCall : public StreamHarness {
         return;
       case Action::take_over:
         return fail_relay(value % 2 == 0);
+      case Action::interrupt_repin:
+        commits_at_once = false;
+        apply_action(Action::repin_call, value);
+        send_audio(source, value % 20);
+        commits_at_once = true;
+        return fail_relay(value % 3 == 0);
       case Action::return_to_active:
         advance_time(0ms);
         // Unlike a standby, this relay still has the state of its earlier epoch.
@@ -161,6 +168,7 @@ TEST(StreamProperty, OutputMovesForwardAndResumesUnderAnySchedule) {
         rc::kNominalSize,
         rc::gen::pair(rc::gen::inRange<int>(0, to_underlying(Action::count)), rc::gen::arbitrary<std::uint32_t>()));
     RandomCall call;
+    if (*rc::gen::arbitrary<bool>()) call.install_initial_mapping();
     for (const auto& [action, value] :
          *rc::gen::container<std::vector<std::pair<int, std::uint32_t>>>(rc::gen::noShrink(step_generator))) {
       call.apply_action(static_cast<Action>(action), value);

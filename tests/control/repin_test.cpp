@@ -1,5 +1,4 @@
 // A large re-pin, and the calls that overtake it.
-#include "control/engines/anchor_queue.hpp"
 #include "control/engines/repin_window.hpp"
 #include "tests/control/cluster_fixture.hpp"
 #include "tests/control/discarded_effects.hpp"
@@ -9,23 +8,6 @@ namespace pomona::simulation {
 namespace {
 
 using control::RepinWindow;
-
-TEST(AnchorQueue, ProposalOvertakesOtherLegsButNotItsOwn) {
-  control::AnchorQueue queue;
-  for (const std::uint32_t slot : {1, 2, 3}) {
-    EXPECT_TRUE(queue.offer_proposal({.slot = LegSlot{slot}, .pin_token = PinToken{1}, .follows_repin = true}));
-  }
-  EXPECT_FALSE(queue.offer_proposal({.slot = LegSlot{4}}));
-  EXPECT_TRUE(queue.offer_proposal({.slot = LegSlot{2}, .pin_token = PinToken{2}}));
-
-  std::vector<dataplane::MappingProposal> proposals;
-  ASSERT_EQ(queue.take_proposals(2, proposals), 2U);
-  EXPECT_EQ(proposals[0].slot, LegSlot{1});
-  EXPECT_EQ(proposals[1].pin_token, PinToken{2});
-  EXPECT_FALSE(queue.offer_proposal({.slot = LegSlot{2}}));
-  EXPECT_EQ(queue.take_proposals(2, proposals), 1U);
-  EXPECT_TRUE(queue.is_empty());
-}
 
 // engine-0 has kCallCount calls of two legs, and engine-1 has room for them and one more.
 class LargeRepinTest : public ClusterTest {

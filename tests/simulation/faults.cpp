@@ -315,6 +315,8 @@ void FaultInjector::inject_random_fault() {
                              duration);
     case 33:
       return restart_with_slow_load(process_host, duration);
+    case 41:
+      return interrupt_repin(group, duration);
     case 28:
     case 29:
       for (std::size_t witness = 0; witness < topology.witness_count; ++witness) {
@@ -334,6 +336,24 @@ void FaultInjector::degrade_and_restart_host(HostIndex host, Duration duration) 
     if (kind >= 2) lose_packets(Plane::media, member, duration);
   }
   schedule_restart(host, duration, draw_fault_duration());
+}
+
+// The active fails while the sources of re-pinned and new calls have local anchors.
+void FaultInjector::interrupt_repin(std::size_t group, Duration duration) {
+  const Topology& topology = environment_.topology;
+  const HostIndex active = cluster_.get_active_host(group);
+  restart_host(topology.get_engine_host(scheduler_.draw_index(topology.engine_capacities.size())), duration);
+  const Duration stall_delay = 12ms + scheduler_.draw_duration(15ms);
+  const Duration stall_duration = scheduler_.draw_scaled_duration(300ms);
+  schedule_end(stall_delay, [this, active, stall_duration] {
+    scheduler_.add_trace("stall the control thread of host {} for {} ms", active, to_milliseconds(stall_duration));
+    cluster_.get_relay(active).stall_control_thread(stall_duration);
+  });
+  const bool restarts_all_relays = scheduler_.draw_event(0.3);
+  for (std::size_t relay = 0; relay < topology.relay_count; ++relay) {
+    const HostIndex host = topology.get_relay_host(group, relay);
+    if (host == active || restarts_all_relays) schedule_restart(host, stall_delay + stall_duration, duration);
+  }
 }
 
 void FaultInjector::restart_relays(std::size_t group, Duration duration) {

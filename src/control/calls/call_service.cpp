@@ -5,6 +5,7 @@
 
 #include "common/media_controls.hpp"
 #include "common/media_settings.hpp"
+#include "continuity/mapping.hpp"
 #include "control/calls/media_controls.hpp"
 #include "control/calls/playback_progress.hpp"
 #include "control/endpoints/candidate_arbiter.hpp"
@@ -58,6 +59,14 @@ bool has_opaque_leg(const auto& legs) {
 
 bool restarts_service(const proto::Service& previous, const proto::Service& service) {
   return previous.type() != service.type() || previous.prompt() != service.prompt();
+}
+
+// It lets the leg's first audio precede the commit of its anchor.
+void set_initial_mapping(const rules::LegDescription& description, const ReplicatedTable& state, proto::LegState& leg) {
+  const EncodedMapping mapping = continuity::encode_mapping(continuity::make_initial_mapping(
+      Ssrc{leg.ssrc()}, description.payload_types.get_default_clock_rate(), description.ptime_ms,
+      rules::get_epoch(state.get_table().get_revision()), std::chrono::floor<continuity::StreamTime>(state.get_time())));
+  leg.set_mapping(mapping.data(), mapping.size());
 }
 
 }  // namespace
@@ -493,6 +502,10 @@ std::optional<Response> CallService::allocate_legs(const rules::CallDescription&
     proto::LegState& leg = *state.add_legs();
     leg.set_slot(to_underlying(table_.get_slots().find_free_slot(position, state_.get_time()).value()));
     leg.set_ssrc(to_underlying(tokens_.generate_ssrc()));
+    const rules::LegDescription& description = call.legs[state.legs_size() - 1];
+    // A relay of release 0.2 cannot decode this mapping.
+    if (feature_level_ >= FeatureLevel::release_0_3 && !description.is_opaque)
+      set_initial_mapping(description, state_, leg);
   }
   return std::nullopt;
 }
