@@ -16,22 +16,24 @@ bool is_same_anchor(Anchor left, const Anchor& right) {
 
 }  // namespace
 
-void Stream::set_parameters(const StreamParameters& parameters) {
-  const bool changes_pin = parameters.pin_token != parameters_.pin_token;
-  const Epoch pin_epoch = changes_pin ? parameters.pin_epoch : parameters_.pin_epoch;
-  if (changes_pin) {
-    local_.digits.end_source();
-    local_.sequencer.end_source();
-    if (local_.proposal && mapping_ && local_.proposal->digit != mapping_->digit) {
-      local_.is_digit_anchor_unused = local_.is_installed_digit_unused;
-    }
-    clear_proposal();
-  }
+void Stream::set_parameters(const StreamParameters& parameters, Epoch active_epoch) {
   check_invariant(parameters.payload_types.get_default_clock_rate() != 0 && parameters.ptime_ms != 0,
                   "the default clock rate and ptime_ms are positive");
+  set_pin(parameters.pin_token, active_epoch);
   parameters_ = parameters;
-  parameters_.pin_epoch = pin_epoch;
+}
+
+void Stream::set_pin(PinToken pin_token, Epoch active_epoch) {
   disable_fast_path();
+  if (pin_token == parameters_.pin_token) return;
+  parameters_.pin_token = pin_token;
+  local_.pin_epoch = active_epoch;
+  local_.digits.end_source();
+  local_.sequencer.end_source();
+  if (local_.proposal && mapping_ && local_.proposal->digit != mapping_->digit) {
+    local_.is_digit_anchor_unused = local_.is_installed_digit_unused;
+  }
+  clear_proposal();
 }
 
 void Stream::install_mapping(const Mapping& mapping) {

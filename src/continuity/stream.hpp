@@ -15,8 +15,6 @@ struct StreamParameters {
   std::uint8_t stagger = 0;
   // Signaling has stopped the stream.
   bool is_on_hold = false;
-  // The epoch in which this relay, as the active, got `pin_token`; 0 if it was not active then.
-  Epoch pin_epoch{};
 };
 
 // What all streams of the active relay have in common.
@@ -81,8 +79,9 @@ class Stream {
   static constexpr std::size_t kReportSize = 304;
   static constexpr StreamTime kProposalRetryInterval = 1s;
 
-  // A new pin token cancels the pending proposal.
-  void set_parameters(const StreamParameters& parameters);
+  // For both, `active_epoch` is 0 unless this relay is active. A new pin token cancels the pending proposal.
+  void set_parameters(const StreamParameters& parameters, Epoch active_epoch = {});
+  void set_pin(PinToken pin_token, Epoch active_epoch);
   // Installs a committed mapping, whichever relay proposed it.
   void install_mapping(const Mapping& mapping);
 
@@ -215,6 +214,8 @@ class Stream {
     // inherited anchor, if has_replaced_inherited_anchor.
     std::uint32_t previous_timestamp_offset = 0;
     std::uint32_t previous_first_timestamp = 0;
+    // The active_epoch with which the pin was set. Unlike the rest, it outlasts the epoch.
+    Epoch pin_epoch{};
     std::optional<Mapping> proposal;
   };
 

@@ -22,7 +22,7 @@ bool Stream::may_use_local_anchor(const InputPacket& packet) const {
 
 // Returns whether the previous active may have sent later audio of the same source, under an anchor that was lost.
 bool Stream::may_precede_local_anchor_audio(StreamTime arrival_time, const Context& context) const {
-  return local_.is_position_inherited && permits_local_anchor() && parameters_.pin_epoch != context.epoch &&
+  return local_.is_position_inherited && permits_local_anchor() && local_.pin_epoch != context.epoch &&
          !context.follows_switchover && arrival_time < context.predecessor_end_time + kMaxDelayAcrossTakeover;
 }
 

@@ -11,7 +11,8 @@ void Stream::enter_epoch(const Context& context) {
     local_ = {.epoch = context.epoch,
               .is_position_inherited = mapping_ && !is_new_leg,
               .lacks_offsets = mapping_ && mapping_->timing == Timing::relay,
-              .lacks_octet_count = mapping_.has_value()};
+              .lacks_octet_count = mapping_.has_value(),
+              .pin_epoch = local_.pin_epoch};
     if (is_new_leg) {
       local_.positions.add_position(mapping_->position);
       hot_.highest_sequence = mapping_->checkpoint.sequence;

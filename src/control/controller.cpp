@@ -31,7 +31,9 @@ constexpr Duration kCommitNoticeDelay = 2ms;
 constexpr Duration kFenceTimeout = 1s;
 
 // Returns whether applying or encoding `transaction` takes longer than a round trip to the standbys.
-bool is_large(const Transaction& transaction) { return transaction.dataplane_commands.size() >= 1024; }
+bool is_large(const Transaction& transaction) {
+  return transaction.dataplane_commands.size() + transaction.repin_batch_size >= 1024;
+}
 
 }  // namespace
 

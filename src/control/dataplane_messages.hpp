@@ -65,6 +65,16 @@ struct SetLeg {
   std::shared_ptr<const PacketFilter> filter;
 };
 
+// Changes only the pins of legs, which costs a fraction of a SetLeg each. It ignores a leg that has a peer.
+struct SetPins {
+  struct Entry {
+    LegSlot slot{};
+    EngineIndex engine{};
+    PinToken pin_token = PinToken::none;
+  };
+  std::vector<Entry> entries;
+};
+
 struct ClearLeg {
   LegSlot slot{};
 };
@@ -180,7 +190,7 @@ struct ControlDatagram {
   TimePoint request_deadline = TimePoint::max();
 };
 
-using Command = std::variant<SetLeg, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole, PrefaultFramePool,
+using Command = std::variant<SetLeg, SetPins, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole, PrefaultFramePool,
                              SetGroupClock, Barrier, SendProbes, QueryLegStatistics, ControlDatagram, SetDrainedEngines,
                              CheckHolder, CheckFence>;
 

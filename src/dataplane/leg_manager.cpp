@@ -61,9 +61,28 @@ void LegManager::set_leg(const SetLeg& command) {
   sources_.set_candidates(command);
 
   leg.stream.set_parameters({stream_token, command.payload_types, command.ptime_ms,
-                             static_cast<std::uint8_t>(command.slot), !leg.sends_rtp_to_remote || command.is_opaque,
- context_.role.is_active ? context_.role.epoch : Epoch{}});
+                             static_cast<std::uint8_t>(command.slot), !leg.sends_rtp_to_remote || command.is_opaque},
+                            get_active_epoch());
   release_held_frames(leg);
+}
+
+void LegManager::set_pins(const SetPins& command) {
+  const auto prefetch_leg = [&](const SetPins::Entry& entry) {
+    check_invariant(table_.contains(entry.slot) && to_underlying(entry.engine) < kMaxEngineCount,
+                    "SetPins has slots of the virtual endpoint space, and engines below kMaxEngineCount");
+    if (const Leg* const leg = table_.peek_leg(entry.slot)) {
+      prefetch_bytes(leg, sizeof(Leg));
+      table_.prefetch_kernel_copy(*leg);
+    }
+  };
+  process_with_prefetch(std::span(command.entries), prefetch_leg, [&](const SetPins::Entry& entry) {
+    Leg* const leg = table_.find_leg(entry.slot);
+    if (leg == nullptr || leg->is_direct()) return;
+    leg->inbound.pin_token = leg->outbound.pin_token = entry.pin_token;
+    leg->inbound.engine = leg->outbound.engine = entry.engine;
+    leg->stream.set_pin(entry.pin_token, get_active_epoch());
+    release_held_frames(*leg);
+  });
 }
 
 void LegManager::confirm_source(Leg& leg) {
@@ -187,17 +206,29 @@ void LegManager::queue_proposal(Leg& leg) {
 }
 
 void LegManager::send_proposals() {
+  const bool defers_anchors = context_.now < deferral_end_time_;
+  if (!defers_anchors && proposal_slots_.empty()) {
+    // The sweep queues any that do not fit.
+    deferred_slots_.resize(std::min(deferred_slots_.size(), proposal_slots_.capacity()));
+    proposal_slots_.assign(deferred_slots_.begin(), deferred_slots_.end());
+    deferred_slots_.clear();
+  }
   auto slot = proposal_slots_.begin();
   for (; slot != proposal_slots_.end() && context_.has_bulk_event_space(); ++slot) {
     Leg* const leg = table_.find_leg(*slot);
     if (leg == nullptr) continue;
     leg->is_proposal_queued = false;
     if (!context_.role.is_active) continue;
+    if (defers_anchors && leg->stream.has_local_anchor() && !leg->stream.is_proposal_awaited()) {
+      deferred_slots_.push_back(*slot);
+      continue;
+    }
     const auto mapping = leg->stream.take_proposal(context_.stream_context);
     if (!mapping) continue;
     Counters& counters = context_.channel.counters;
-    WorkerContext::add_count(leg->stream.is_blocked() || leg->stream.has_local_anchor() ? counters.anchor_proposal_count
-                                                      : counters.checkpoint_proposal_count);
+    WorkerContext::add_count(leg->stream.is_blocked() || leg->stream.has_local_anchor()
+                                 ? counters.anchor_proposal_count
+                                 : counters.checkpoint_proposal_count);
     const bool is_urgent = leg->stream.is_proposal_awaited() && leg->stream.has_mapping();
     context_.has_new_events |= is_urgent;
     context_.queue_event(MappingProposal{context_.role.epoch, *leg->slot, leg->outbound.ssrc, leg->inbound.pin_token,

@@ -19,6 +19,8 @@ class LegManager {
   }
 
   void set_leg(const SetLeg& command);
+  // Ignores the legs of other workers.
+  void set_pins(const SetPins& command);
   void set_mapping(const SetMapping& command);
   void report_final_statistics(LegSlot slot);
   void clear_leg(LegSlot slot);
@@ -47,6 +49,8 @@ class LegManager {
   void release_all_held_frames();
 
   void queue_proposal(Leg& leg);
+  // Until `end_time`, an anchor that no packet waits for is not proposed: it would delay the pins of a re-pin.
+  void defer_local_anchors(TimePoint end_time) { deferral_end_time_ = end_time; }
   // Emits the queued proposals for which the event queue has space.
   void send_proposals();
   bool has_queued_proposals() const { return !proposal_slots_.empty(); }
@@ -59,6 +63,7 @@ class LegManager {
 
  private:
   Leg* find_leg(LegSlot slot) const { return table_.contains(slot) ? table_.find_leg(slot) : nullptr; }
+  Epoch get_active_epoch() const { return context_.role.is_active ? context_.role.epoch : Epoch{}; }
   bool is_behind_gateway(const Leg& leg) const;
   // Adds `change` to the count of WorkerChannel that includes `leg`.
   void update_leg_counts(const Leg& leg, int change);
@@ -81,6 +86,9 @@ class LegManager {
   absl::flat_hash_map<LegSlot, PayloadTypeMap> payload_type_maps_;
   // Never exceeds its initial capacity. A circular buffer would in time make all of that resident.
   std::vector<LegSlot> proposal_slots_;
+  // Those that defer_local_anchors() has taken out of it.
+  std::vector<LegSlot> deferred_slots_;
+  TimePoint deferral_end_time_ = TimePoint::min();
   // An entry is obsolete unless its time is the leg's release_time.
   using Release = std::pair<continuity::StreamTime, LegSlot>;
   std::priority_queue<Release, std::vector<Release>, std::greater<>> releases_;

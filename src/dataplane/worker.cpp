@@ -116,6 +116,7 @@ void Worker::apply_command(const SetDrainedEngines& command) { engines_.set_drai
 
 void Worker::apply_command(const ExpectRepin& command) {
   repin_hold_.add_engine(command.engine);
+  legs_.defer_local_anchors(context_.now + RepinHold::kDuration);
   if (kernel_flows_) kernel_flows_->hold_engine(command.engine, context_.now + RepinHold::kDuration);
 }
 

@@ -31,6 +31,7 @@ class Worker {
 
   bool apply_commands();
   void apply_command(const SetLeg& command) { legs_.set_leg(command); }
+  void apply_command(const SetPins& command) { legs_.set_pins(command); }
   void apply_command(const ClearLeg& command) {
     legs_.report_final_statistics(command.slot);
     legs_.clear_leg(command.slot);

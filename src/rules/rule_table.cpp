@@ -273,7 +273,7 @@ void RuleTable::set_pins(const proto::SetPins& command, GroupTime now, TableObse
     rule.revision = revision_;
     record_pin_change(rule, previous_pin, now);
     get_call_set(rule).add_rule(rule);
-    observer.handle_rule_change(rule, previous_pin);
+    observer.handle_pin_change(rule, previous_pin);
   }
 }
 

@@ -36,6 +36,8 @@ class TableObserver {
 
   // `previous_pin` is unset for a new rule.
   virtual void handle_rule_change(const Rule& /*rule*/, Pin /*previous_pin*/) {}
+  // Only the pin has changed.
+  virtual void handle_pin_change(const Rule& rule, Pin previous_pin) { handle_rule_change(rule, previous_pin); }
   virtual void handle_rule_erasure(const Rule& /*rule*/) {}
   virtual void handle_mapping_change(const Leg& /*leg*/) {}
   // Precedes handle_rule_erasure, unless the setup was refused.

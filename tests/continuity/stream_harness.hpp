@@ -113,8 +113,7 @@ class StreamHarness {
 
   void repin_call() {
     parameters.pin_token = PinToken{to_underlying(parameters.pin_token) + 1};
-    parameters.pin_epoch = context.epoch;
-    stream.set_parameters(parameters);
+    stream.set_parameters(parameters, context.epoch);
     proposal.reset();
     held_packets_.clear();
   }

@@ -13,6 +13,13 @@ Ipv4Address get_engine_address(std::size_t index) { return Ipv4Address{100} + in
 
 void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
   if (const auto* body = std::get_if<dataplane::SetLeg>(&command)) legs[body->slot] = *body;
+  if (const auto* body = std::get_if<dataplane::SetPins>(&command)) {
+    for (const auto& [slot, engine, pin_token] : body->entries) {
+      dataplane::SetLeg& leg = legs.at(slot);
+      leg.engine = engine;
+      if (!leg.peer) leg.pin_token = pin_token;
+    }
+  }
   if (const auto* body = std::get_if<dataplane::ClearLeg>(&command)) legs.erase(body->slot);
   if (const auto* body = std::get_if<dataplane::SetMapping>(&command)) mappings[body->slot] = body->mapping;
   if (const auto* body = std::get_if<dataplane::SetRole>(&command)) {

@@ -63,9 +63,10 @@ bool restarts_service(const proto::Service& previous, const proto::Service& serv
 
 // It lets the leg's first audio precede the commit of its anchor.
 void set_initial_mapping(const rules::LegDescription& description, const ReplicatedTable& state, proto::LegState& leg) {
-  const EncodedMapping mapping = continuity::encode_mapping(continuity::make_initial_mapping(
-      Ssrc{leg.ssrc()}, description.payload_types.get_default_clock_rate(), description.ptime_ms,
-      rules::get_epoch(state.get_table().get_revision()), std::chrono::floor<continuity::StreamTime>(state.get_time())));
+  const EncodedMapping mapping = continuity::encode_mapping(
+      continuity::make_initial_mapping(Ssrc{leg.ssrc()}, description.payload_types.get_default_clock_rate(),
+                                       description.ptime_ms, rules::get_epoch(state.get_table().get_revision()),
+                                       std::chrono::floor<continuity::StreamTime>(state.get_time())));
   leg.set_mapping(mapping.data(), mapping.size());
 }
 

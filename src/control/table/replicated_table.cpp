@@ -167,6 +167,22 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
     });
     set_candidates(rule, leg_index++, std::get<dataplane::SetLeg>(command));
   }
+  add_session_changes(rule, previous_pin);
+}
+
+void ReplicatedTable::handle_pin_change(const rules::Rule& rule, rules::Pin previous_pin) {
+  // Bounds the time for which one command keeps a worker from its frames.
+  constexpr std::size_t kMaxEntryCount = 512;
+  std::deque<dataplane::Command>& commands = transaction_.dataplane_commands;
+  auto* pins = commands.empty() ? nullptr : std::get_if<dataplane::SetPins>(&commands.back());
+  if (pins == nullptr || pins->entries.size() >= kMaxEntryCount) {
+    pins = &std::get<dataplane::SetPins>(commands.emplace_back(dataplane::SetPins{}));
+  }
+  for (const rules::Leg& leg : rule.legs) pins->entries.push_back({leg.slot, rule.pin.engine, rule.pin.token});
+  add_session_changes(rule, previous_pin);
+}
+
+void ReplicatedTable::add_session_changes(const rules::Rule& rule, rules::Pin previous_pin) {
   if (previous_pin.is_set() && previous_pin != rule.pin) {
     transaction_.session_changes.push_back({SessionChange::Type::move, previous_pin, rule.get_key()});
     last_repin_time_ = time_;

@@ -69,6 +69,8 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   }
 
   void handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) override;
+  void handle_pin_change(const rules::Rule& rule, rules::Pin previous_pin) override;
+  void add_session_changes(const rules::Rule& rule, rules::Pin previous_pin);
   void handle_rule_erasure(const rules::Rule& rule) override;
   void handle_call_end(const rules::Rule& rule, proto::EndCause cause, GroupTime time) override;
   void handle_mapping_change(const rules::Leg& leg) override;
