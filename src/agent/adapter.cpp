@@ -19,7 +19,7 @@ Adapter::Adapter(const AdapterConfig& config, std::uint32_t capacity, const Back
       driver_(make_backend, config.local_address),
       health_check_(driver_, config.health_timeout, [this] { handle_restart(); }),
       pool_(driver_, capacity, config.max_prepared_call_count),
-      context_{driver_, pool_, health_check_, prompts_, kernel_forwarder},
+      context_{driver_, pool_, health_check_, prompts_, kernel_forwarder, config.max_slow_setup_count},
       reported_capacity_(capacity) {}
 
 void Adapter::start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) {

@@ -12,6 +12,8 @@ struct AdapterConfig {
   Duration health_timeout = 3ms;
   std::filesystem::path prompt_directory;
   std::uint32_t max_prepared_call_count = UINT32_MAX;
+  // See SessionContext::max_slow_setup_count.
+  std::uint32_t max_slow_setup_count = 120;
 };
 
 // Serves the relay's sessions with a third-party engine.

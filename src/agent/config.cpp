@@ -14,6 +14,8 @@ Config read_config(const config::Table& root) {
   adapter.prompt_directory = engine::read_prompt_directory(root);
   adapter.local_address = root.get_parsed("local_address", adapter.local_address, engine::parse_host_address);
   adapter.max_prepared_call_count = root.get_integer<std::uint32_t>("prepared_calls", adapter.max_prepared_call_count);
+  adapter.max_slow_setup_count =
+      root.get_integer<std::uint32_t>("max_slow_setups", adapter.max_slow_setup_count, {.minimum = 1});
   uses_kernel_forwarding = root.get_boolean("kernel_forwarding", uses_kernel_forwarding);
   adapter.health_timeout = root.get_duration("health_timeout_ms", adapter.health_timeout, {2ms, 10s});
 

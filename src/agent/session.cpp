@@ -93,17 +93,29 @@ Session::Session(SessionContext& context, engine::SessionIndex index)
 Session::~Session() {
   stop_forwarding();
   update_load(Status::failed);
+  set_slow_setup(false);
 }
 
 void Session::set_description(const engine::SessionDescription& description, TimePoint now) {
   const bool keeps_call =
       call_ && serialize_media_settings(description.call) == serialize_media_settings(description_.call);
-  description_ = description;
   reporter_.set_description(description);
   context_.due_sessions.insert(index_);
-  if (keeps_call) return update_load(call_->get_status());
+  admission_ = {};
+  if (keeps_call) {
+    description_ = description;
+    return update_load(call_->get_status());
+  }
 
-  request_ = std::make_shared<CallRequest>(make_request(description.call));
+  auto request = std::make_shared<CallRequest>(make_request(description.call));
+  const bool has_slow_setup = request->is_recorded || needs_transcoding(*request);
+  if (has_slow_setup && !has_slow_setup_ && description.is_tentative) {
+    admission_ = admit_slow_setup(description.other_engine_count);
+    if (!admission_) return;
+  }
+  set_slow_setup(has_slow_setup);
+  description_ = description;
+  request_ = std::move(request);
   for (std::size_t index = 0; index < kPartyCount; ++index)
     unwrapped_types_[index] = list_unwrapped_types(*request_, index);
   prompt_.reset();
@@ -123,6 +135,25 @@ void Session::set_description(const engine::SessionDescription& description, Tim
   call_->set_observer(this);
   update_load(Status::ready);
   start_forwarding(prepared->formats, prepared->formats);
+}
+
+Result<> Session::admit_slow_setup(std::uint32_t other_engine_count) const {
+  // Without another engine, no re-pin has a deadline.
+  if (other_engine_count == 0 ||
+      context_.slow_session_count < std::uint64_t{context_.max_slow_setup_count} * other_engine_count) {
+    return {};
+  }
+  return make_error("the agent has {} recorded or transcoded calls; max_slow_setups allows {} for each of {} other engines",
+                    context_.slow_session_count, context_.max_slow_setup_count, other_engine_count);
+}
+
+void Session::set_slow_setup(bool has_slow_setup) {
+  if (std::exchange(has_slow_setup_, has_slow_setup)) --context_.slow_session_count;
+  if (has_slow_setup) ++context_.slow_session_count;
+}
+
+void Session::report_status(const Result<>& status, TimePoint now) {
+  reporter_.report_status(admission_ ? status : admission_, now, *context_.output);
 }
 
 void Session::create_call(TimePoint now) {
@@ -208,7 +239,7 @@ void Session::stop_forwarding() {
 }
 
 void Session::handle_relay_packet(packet::TunnelPacket tunnel, TimePoint now) {
-  if (context_.health_check.is_input_blocked()) return;
+  if (!call_ || context_.health_check.is_input_blocked()) return;
   const auto primary_packet = unwrap_redundancy(tunnel.payload, unwrapped_types_[tunnel.header.leg_index]);
   if (primary_packet) tunnel.payload = *primary_packet;
   const auto filled_packet =
@@ -260,17 +291,19 @@ void Session::send_output(std::size_t party_index, MutableBytes packet, TimePoin
 }
 
 void Session::handle_tick(TimePoint now) {
+  if (!admission_) report_status(admission_, now);
+  if (!call_) return;
   switch (call_->get_status()) {
     case Status::pending:
       if (const Result<> status = context_.driver.get_setup_status(request_->is_recorded); !status) {
-        reporter_.report_status(status, now, *context_.output);
+        report_status(status, now);
       }
       return;
     case Status::ready:
       return serve_ready_call(now);
     case Status::failed:
       input_queue_ = {};
-      reporter_.report_status(tl::make_unexpected(call_->get_error()), now, *context_.output);
+      report_status(tl::make_unexpected(call_->get_error()), now);
       if (now >= create_time_ + kRetryInterval) create_call(now);
       return;
     case Status::lost:
@@ -294,7 +327,7 @@ void Session::serve_ready_call(TimePoint now) {
     if (status && *status) status = monitor.get_status(now);
   }
   if (status && *status) status = recording_status_;
-  if (status) reporter_.report_status(*status, now, *context_.output);
+  if (status) report_status(*status, now);
   if (prompt_) {
     send_prompt(now);
     context_.due_sessions.insert(index_);

@@ -27,6 +27,11 @@ struct SessionContext {
   audio::PromptLibrary& prompts;
   // Null if the agent forwards all packets itself.
   KernelForwarder* kernel_forwarder = nullptr;
+  // How many recorded or transcoded calls a surviving engine can start within the deadline of a re-pin. No prepared call
+  // serves them, so this engine admits only that many for each other engine.
+  std::uint32_t max_slow_setup_count = UINT32_MAX;
+  // The sessions that have such a call.
+  std::uint32_t slow_session_count = 0;
   // Valid during Application::handle_tick.
   engine::MediaOutput* output = nullptr;
   SessionLoad load{};
@@ -63,6 +68,10 @@ class Session final : private BackendCall::Observer {
   void handle_status_change() override;
   void handle_engine_packet(std::size_t party_index, MutableBytes packet) override;
 
+  // Fails if the other engines could not take over one more recorded or transcoded call in time.
+  Result<> admit_slow_setup(std::uint32_t other_engine_count) const;
+  void set_slow_setup(bool has_slow_setup);
+  void report_status(const Result<>& status, TimePoint now);
   void create_call(TimePoint now);
   void update_load(BackendCall::Status status);
   void start_forwarding(const EngineFormats& first_formats, const EngineFormats& second_formats);
@@ -85,6 +94,10 @@ class Session final : private BackendCall::Observer {
   std::shared_ptr<const CallRequest> request_;
   // By party.
   std::array<PayloadTypes, kPartyCount> unwrapped_types_;
+  bool has_slow_setup_ = false;
+  // An error if admit_slow_setup has refused the latest description. The previous one, if any, is still served.
+  Result<> admission_;
+  // Null only if the first description has been refused.
   std::unique_ptr<BackendCall> call_;
   InputQueue input_queue_;
   // By party. Empty unless the call is transcoded.

@@ -40,6 +40,10 @@ struct SessionDescription {
   TimePoint start_time;
   // Changes whenever `call` does.
   std::uint64_t version = 0;
+  // No client has been told that the call has this description. Otherwise a refusal can leave it without audio.
+  bool is_tentative = false;
+  // How many other engines of the group would share this one's calls if it failed now. 0 if that is not known yet.
+  std::uint32_t other_engine_count = 0;
 };
 
 // What the active has yet to record about the playbacks and digits of a session, by their identifiers.

@@ -19,6 +19,7 @@ Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const p
   description->address.group = group;
   description->address.pin_token = PinToken{session.pin_token()};
   description->version = session.version();
+  description->is_tentative = session.is_tentative();
   description->start_time = now - std::chrono::microseconds(std::min(session.elapsed_us(), kMaxElapsedUs));
   // A new service starts late instead, so that the caller hears the whole prompt.
   if (session.elapsed_us() > 0) description->start_time -= delay;
@@ -92,7 +93,9 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
   if (message.has_session_batch()) handle_sessions(message.session_batch(), delay, now, effects);
   if (message.has_inventory_request()) send_inventory(effects);
   if (message.has_quota_commit()) handle_commit(message.quota_commit());
-  if (message.has_keepalive()) add_message(relay, effects).mutable_keepalive_reply();
+  if (!message.has_keepalive()) return;
+  other_engine_count_ = std::max(message.keepalive().engine_count(), 1U) - 1;
+  add_message(relay, effects).mutable_keepalive_reply();
 }
 
 void Membership::handle_activate(Endpoint relay, Epoch epoch, Effects& effects) {
@@ -140,6 +143,7 @@ void Membership::handle_sessions(const proto::SessionBatch& batch, Duration dela
       spdlog::error("event=session_refused pin_token={} reason={:?}", session.pin_token(), description.error());
       continue;
     }
+    (*description)->other_engine_count = other_engine_count_;
     const proto::Call& call = (*description)->call;
     const bool is_refusable = can_refuse_ && can_refuse_(call);
     // The media plane holds the packets of a session that it lacks, but would apply the old description to those that

@@ -64,6 +64,8 @@ class Membership {
   std::optional<Endpoint> active_relay_;
   Epoch epoch_{};
   ClockTracker clock_tracker_;
+  // From the latest Keepalive.
+  std::uint32_t other_engine_count_ = 0;
   std::string last_rejection_reason_;
 
   // The sessions, and those of them that the application has not accepted.

@@ -31,6 +31,41 @@ class RecordingTest : public RtpengineTest {
   }
 };
 
+class SlowSetupTest : public RecordingTest {
+ protected:
+  SlowSetupTest() { adapter_config.max_slow_setup_count = 1; }
+
+  // The group has three engines, so two would take over this one's calls.
+  void send_tentative_session(std::uint64_t pin_token, const proto::Call& call) {
+    proto::RelayMessage message = make_relay_message(1);
+    message.mutable_keepalive()->set_engine_count(3);
+    relay.send_message(message);
+    message = make_session(pin_token, call);
+    message.mutable_session_batch()->mutable_sessions(0)->set_is_tentative(true);
+    relay.send_message(message);
+  }
+};
+
+TEST_F(SlowSetupTest, AdmitsOnlyAsManyRecordedCallsAsTheOtherEnginesCanStart) {
+  for (const std::uint64_t pin_token : {1, 2, 3}) send_tentative_session(pin_token, make_recorded_call());
+  EXPECT_THAT(wait_for_refusal(), HasSubstr("max_slow_setups allows 1 for each of 2 other engines"));
+  EXPECT_EQ(relay.session_failures.at(0).pin_token(), 3U);
+  relay.send_message(make_deletion(3));
+  relay.send_message(make_deletion(1));
+  send_tentative_session(4, make_recorded_call());
+  // A re-pinned call is never refused.
+  relay.send_message(make_session(5, make_recorded_call(), 1s));
+  for (const std::uint64_t pin_token : {2, 4, 5}) expect_tone(exchange_tone(pin_token, "PCMU", 0, 0), "PCMU");
+}
+
+TEST_F(SlowSetupTest, CallWhoseRecordingIsRefusedKeepsItsAudio) {
+  for (const std::uint64_t pin_token : {1, 2}) send_tentative_session(pin_token, make_recorded_call());
+  send_tentative_session(3, make_call({make_leg("PCMU")}));
+  send_tentative_session(3, make_recorded_call());
+  EXPECT_THAT(wait_for_refusal(), HasSubstr("max_slow_setups"));
+  expect_tone(exchange_tone(3, "PCMU", 0, 0), "PCMU");
+}
+
 TEST_F(RecordingTest, RecordsUnderASafeName) {
   proto::Call call = make_recorded_call();
   call.set_id("../voicemail");

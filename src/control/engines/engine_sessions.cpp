@@ -93,7 +93,9 @@ std::vector<std::string> EngineSessions::encode_batch(const Batch& batch) const 
   const auto prefetch_rule = [](const rules::Rule* rule) { prefetch_bytes(rule, sizeof(rules::Rule)); };
   process_with_prefetch(std::span(batch.sessions), prefetch_rule, [&](const rules::Rule* rule) {
     if (payloads.back().size() >= kEngineMessagePageSize) payloads.push_back(header);
-    encode_session(*rule, state_.get_time(), *fields.add_sessions());
+    proto::Session& session = *fields.add_sessions();
+    encode_session(*rule, state_.get_time(), session);
+    session.set_is_tentative(table_.find_undo_record(rule->get_first_slot()) != nullptr);
     append_fields();
   });
   if (batch.needs_receipt) fields.set_revision(table_.get_revision());
