@@ -143,8 +143,9 @@ Result<> Session::admit_slow_setup(std::uint32_t other_engine_count) const {
       context_.slow_session_count < std::uint64_t{context_.max_slow_setup_count} * other_engine_count) {
     return {};
   }
-  return make_error("the agent has {} recorded or transcoded calls; max_slow_setups allows {} for each of {} other engines",
-                    context_.slow_session_count, context_.max_slow_setup_count, other_engine_count);
+  return make_error(
+      "the agent has {} recorded or transcoded calls; max_slow_setups allows {} for each of {} other engines",
+      context_.slow_session_count, context_.max_slow_setup_count, other_engine_count);
 }
 
 void Session::set_slow_setup(bool has_slow_setup) {

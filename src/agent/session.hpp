@@ -27,8 +27,8 @@ struct SessionContext {
   audio::PromptLibrary& prompts;
   // Null if the agent forwards all packets itself.
   KernelForwarder* kernel_forwarder = nullptr;
-  // How many recorded or transcoded calls a surviving engine can start within the deadline of a re-pin. No prepared call
-  // serves them, so this engine admits only that many for each other engine.
+  // How many recorded or transcoded calls a surviving engine can start within the deadline of a re-pin. No prepared
+  // call serves them, so this engine admits only that many for each other engine.
   std::uint32_t max_slow_setup_count = UINT32_MAX;
   // The sessions that have such a call.
   std::uint32_t slow_session_count = 0;

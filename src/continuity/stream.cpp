@@ -108,8 +108,8 @@ Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payl
   const auto [clock_rate, is_event] = parameters_.payload_types.get_class(header.payload_type);
   if (!is_event && precedes_source_change(header, arrival_time)) return Verdict::late_or_duplicate;
   // After a recovery, only an anchor that still applies shows whether the previous active has sent a later packet.
-  if (local_.is_position_inherited && !context.predecessor_clock_lead && !context.follows_switchover &&
-      has_mapping() && header.ssrc == mapping_->anchor.source_ssrc &&
+  if (local_.is_position_inherited && !context.predecessor_clock_lead && !context.follows_switchover && has_mapping() &&
+      header.ssrc == mapping_->anchor.source_ssrc &&
       (local_.lacks_offsets || (is_event && has_anchor_of_earlier_pin())) &&
       arrival_time < context.predecessor_end_time + kMaxDelayAcrossTakeover) {
     return Verdict::late_or_duplicate;
@@ -122,7 +122,8 @@ Verdict Stream::translate_irregular_packet(packet::RtpHeader& header, Bytes payl
   if (!is_event) local_.payload_size_units = to_payload_size_units(payload.size());
   InputPacket packet{header, payload, arrival_time, clock_rate};
   const Verdict verdict = local_.has_local_anchor ? translate_with_local_anchor(packet, context)
- : is_event ? translate_event(packet, context) : translate_audio(packet, context);
+                          : is_event              ? translate_event(packet, context)
+                                                  : translate_audio(packet, context);
   if (verdict == Verdict::hold) {
     // A pending proposal has now become urgent.
     repeat_proposal();

@@ -243,7 +243,9 @@ class Stream {
 
   // stream.cpp: sources, order and proposals.
   bool is_anchored() const;
-  bool has_anchor_of_earlier_pin() const { return has_mapping() && mapping_->anchor.pin_token != parameters_.pin_token; }
+  bool has_anchor_of_earlier_pin() const {
+    return has_mapping() && mapping_->anchor.pin_token != parameters_.pin_token;
+  }
   bool is_current_source(Ssrc ssrc) const;
   bool is_previous_source(Ssrc ssrc) const;
   std::uint32_t get_clock_rate() const;

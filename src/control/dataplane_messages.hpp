@@ -190,9 +190,9 @@ struct ControlDatagram {
   TimePoint request_deadline = TimePoint::max();
 };
 
-using Command = std::variant<SetLeg, SetPins, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole, PrefaultFramePool,
-                             SetGroupClock, Barrier, SendProbes, QueryLegStatistics, ControlDatagram, SetDrainedEngines,
-                             CheckHolder, CheckFence>;
+using Command = std::variant<SetLeg, SetPins, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole,
+                             PrefaultFramePool, SetGroupClock, Barrier, SendProbes, QueryLegStatistics, ControlDatagram,
+                             SetDrainedEngines, CheckHolder, CheckFence>;
 
 // Asks for a new anchor or checkpoint to be committed. SetMapping answers it, unless `epoch`, `ssrc` or `pin_token`
 // is no longer current; then a SetRole, ClearLeg or SetLeg is on its way.

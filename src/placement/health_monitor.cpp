@@ -40,19 +40,16 @@ Duration HealthConfig::compute_probe_interval(std::size_t engine_count) const {
                                       : std::min(min_interval, 2 * min_timeout / kMinRoundsPerTimeout));
 }
 
-// Short silences are mostly runs of lost probes, whose lengths have a long tail. So they get a wider margin.
-Duration HealthMonitor::AdaptiveTimeout::get_value(Duration engine_minimum) const {
-  const Duration value = std::max(std::min(3 * longest_silence, max_triple_silence), longest_silence * 3 / 2);
-  return std::clamp(std::max(value, engine_minimum), minimum, maximum);
-}
-
 HealthMonitor::HealthMonitor(const HealthConfig& config)
     : config_(config),
-      crash_timeout_{config.min_timeout, config.max_timeout, 2 * config.min_timeout},
+      crash_timeout_{config.min_timeout, config.max_timeout},
       media_timeout_{std::min(kMediaTimeoutFactor * config.min_timeout, config.max_timeout), config.max_timeout} {}
 
-void HealthMonitor::record_reply(const rules::Engine& engine, std::uint64_t consumed_packet_count, TimePoint now) {
+void HealthMonitor::record_reply(const rules::Engine& engine, std::uint64_t sequence_number,
+                                 std::uint64_t consumed_packet_count, TimePoint now) {
   EngineHealth& health = get_health(engine, now);
+  health.has_lost_probe |= health.consumed_packet_count && sequence_number > health.sequence_number + 1;
+  health.sequence_number = sequence_number;
   health.is_stalled = health.consumed_packet_count && consumed_packet_count <= *health.consumed_packet_count;
   health.has_answered_while_suspect |= is_suspect(health);
   if (health.is_stalled) return;
@@ -180,10 +177,13 @@ void HealthMonitor::update_silence(EngineHealth& health, bool is_up, Round round
       media_timeout_.record_silence(health.media_silence);
       // A host that delays media soon stalls whole engines too. That raises the timeout to at most this minimum.
       crash_timeout_.record_silence(std::min(health.media_silence, media_timeout_.minimum * 2 / 3));
+      // The lengths of runs of lost probes have a long tail, so short ones count three times.
+      if (health.has_lost_probe)
+        crash_timeout_.record_silence(std::min(3 * health.media_silence, config_.min_timeout * 4 / 3));
     }
     health.silent_round_count = 0;
     health.media_silence = health.crash_silence = {};
-    health.has_media_delay = health.has_answered_while_suspect = health.has_timed_out = false;
+    health.has_lost_probe = health.has_media_delay = health.has_answered_while_suspect = health.has_timed_out = false;
     return;
   }
   ++health.silent_round_count;

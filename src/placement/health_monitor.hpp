@@ -51,7 +51,8 @@ class HealthMonitor {
  public:
   explicit HealthMonitor(const HealthConfig& config);
 
-  void record_reply(const rules::Engine& engine, std::uint64_t consumed_packet_count, TimePoint now);
+  void record_reply(const rules::Engine& engine, std::uint64_t sequence_number, std::uint64_t consumed_packet_count,
+                    TimePoint now);
 
   // Continues from what `standby` has observed before this relay became active. An engine that was silent there is down
   // as soon as most others have answered this relay's new epoch, so an engine that fails together with the active
@@ -90,12 +91,12 @@ class HealthMonitor {
   struct AdaptiveTimeout {
     Duration minimum;
     Duration maximum;
-    // Up to this value the timeout is three times longest_silence, and otherwise 1.5 times.
-    Duration max_triple_silence{};
     // Decays toward 0.
     Duration longest_silence{};
 
-    Duration get_value(Duration engine_minimum = {}) const;
+    Duration get_value(Duration engine_minimum = {}) const {
+      return std::clamp(std::max(longest_silence * 3 / 2, engine_minimum), minimum, maximum);
+    }
     void record_silence(Duration silence) { longest_silence = std::max(longest_silence, silence); }
   };
 
@@ -116,6 +117,10 @@ class HealthMonitor {
     // From its registration.
     Duration min_timeout{};
     std::optional<std::uint64_t> consumed_packet_count;
+    // Of the latest probe that it has answered.
+    std::uint64_t sequence_number = 0;
+    // A probe or a reply has been lost since its last progress.
+    bool has_lost_probe = false;
     bool has_progressed = false;
     // The latest reply showed no progress, so the media path is not the cause.
     bool is_stalled = false;

@@ -28,17 +28,20 @@ class HealthMonitorTest : public testing::Test {
     run_rounds("----", round_duration);
   }
 
-  // `behaviors` has one character per engine: '+' consumes media, '=' only answers probes, '-' is silent, 'm' answers
-  // only on its control connection, and 'c' consumes media but has no control connection. Returns 'U' or 'D' per
-  // engine, for up or down.
+  // `behaviors` has one character per engine: '+' consumes media, '=' only answers probes, '-' is silent, 'l' loses
+  // its probes, 'm' answers only on its control connection, and 'c' consumes media but has no control connection.
+  // Returns 'U' or 'D' per engine, for up or down.
   std::string run_rounds(std::string_view behaviors, Duration duration) {
     for (const TimePoint end = now + duration; now < end; now += round_duration) {
       for (const rules::Engine& engine : engines) {
         const char behavior = behaviors[engine.record.index()];
         std::uint64_t& consumed_count = consumed_counts.at(engine.record.index());
         consumed_count += behavior == '+' || behavior == 'c' ? 1 : 0;
-        if (behavior != '-' && behavior != 'm') monitor.record_reply(engine, consumed_count, now);
-        const ControlState state{.has_answered = behavior != '-'};
+        const bool answers = behavior != '-' && behavior != 'm' && behavior != 'l';
+        std::uint64_t& sequence_number = sequence_numbers.at(engine.record.index());
+        sequence_number += answers || behavior == 'l' ? 1 : 0;
+        if (answers) monitor.record_reply(engine, sequence_number, consumed_count, now);
+        const ControlState state{.has_answered = behavior != '-' && behavior != 'l'};
         monitor.record_control_state(engine, behavior == 'c' ? std::nullopt : std::optional(state), now);
       }
       if (has_capacity_shortage) monitor.record_capacity_shortage();
@@ -55,6 +58,7 @@ class HealthMonitorTest : public testing::Test {
   HealthMonitor monitor{config};
   std::vector<rules::Engine> engines;
   std::array<std::uint64_t, 8> consumed_counts{};
+  std::array<std::uint64_t, 8> sequence_numbers{};
   bool has_capacity_shortage = false;
   Duration round_duration = config.probe_interval;
   TimePoint now;
@@ -113,11 +117,20 @@ TEST_F(HealthMonitorTest, EngineWithoutAControlConnectionIsDown) {
 }
 
 TEST_F(HealthMonitorTest, TimeoutGrowsAfterARecoveredSilenceAndDecays) {
-  run_rounds("-+++", 6ms);
+  run_rounds("-+++", 10ms);
   run_rounds("++++", 2ms);
-  EXPECT_EQ(run_rounds("+-++", 16ms), "UUUU");
+  EXPECT_EQ(run_rounds("+-++", 14ms), "UUUU");
   run_rounds("++++", 10min);
   EXPECT_EQ(monitor.get_timeout(), config.min_timeout);
+}
+
+TEST_F(HealthMonitorTest, ShortSilenceLengthensTheTimeoutOnlyIfProbesWereLost) {
+  run_rounds("-+++", 6ms);
+  run_rounds("++++", 2ms);
+  EXPECT_EQ(monitor.get_timeout(), config.min_timeout);
+  run_rounds("l+++", 4ms);
+  run_rounds("++++", 2ms);
+  EXPECT_EQ(monitor.get_timeout(), 18ms);
 }
 
 TEST_F(HealthMonitorTest, FlappingEngineWaitsTwiceAsLongToReturn) {

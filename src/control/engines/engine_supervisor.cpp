@@ -41,8 +41,8 @@ const rules::Engine* find_replying_engine(const rules::RuleTable& table, const d
 
 void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now) {
   if (const rules::Engine* engine = find_replying_engine(state_.get_table(), reply)) {
-    health_.record_reply(*engine, reply.consumed_packet_count, now);
     losses_.record_loss(*engine, reply.loss);
+    health_.record_reply(*engine, reply.sequence_number, reply.consumed_packet_count, now);
   }
 }
 
