@@ -43,7 +43,7 @@ Mapping make_initial_mapping(Ssrc ssrc, std::uint32_t clock_rate, std::uint16_t 
   return {.anchor = {.time = now, .first_sequence = sequence + 1, .first_timestamp = timestamp},
           .window = Window::initial,
           .revision = static_cast<std::uint16_t>(now.count()),
-          .max_packets_per_second = static_cast<std::uint16_t>(1000 / ptime_ms),
+          .max_packets_per_second = static_cast<std::uint16_t>(1000 / std::max<int>(ptime_ms, 1)),
           .initial_sequence = sequence + 1,
           .passed = {sequence, timestamp},
           .position_epoch = epoch,

@@ -101,18 +101,19 @@ TEST_F(AcknowledgmentTest, MappingAfterATakeoverDoesNotWaitForTheInventory) {
   start_epoch(1, {2});
   wait_until_serving();
   propose_mapping("a", 1);
-  EXPECT_LE(wait_until([&] { return !get_mapping("a").empty(); }), 4ms);
+  EXPECT_LE(wait_until([&] { return get_mapping("a") == EncodedMapping{1}; }), 4ms);
 }
 
 TEST_F(AcknowledgmentTest, WithoutAStandbyAChangeTakesEffectOnlyOnceTheWitnessHasIt) {
   set_standbys({});
   witness->is_running = false;
   submit_request(UpdateCall{describe_call("a", 3000), 1});
+  const EncodedMapping initial_mapping = get_mapping("a");
   propose_mapping("a", 1);
   const RequestId teardown = submit_request(DeleteCall{"b", Fingerprint{1}, /*waits_for_drain=*/false});
   advance_time(50ms);
   EXPECT_EQ(get_leg("a").remote.port, 1000);
-  EXPECT_THAT(get_mapping("a"), IsEmpty());
+  EXPECT_EQ(get_mapping("a"), initial_mapping);
   EXPECT_FALSE(is_answered(teardown));
   witness->is_running = true;
   advance_time(2ms);

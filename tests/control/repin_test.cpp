@@ -24,6 +24,8 @@ class LargeRepinTest : public ClusterTest {
     }
     execute_request(control::SetEngineDraining{"engine-1", false});
     ASSERT_EQ(count_calls("engine-0"), kCallCount);
+    // All calls have started at one instant. Their first anchors would otherwise be ahead of the re-pin in the log.
+    scheduler.advance_time(kPtime);
   }
 
   std::uint32_t count_calls(std::string_view engine_name) {

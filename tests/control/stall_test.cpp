@@ -46,6 +46,25 @@ TEST_P(StarvedControlTest, CausesNoHandoverEvictionOrRepinAndNoLongGap) {
 
 INSTANTIATE_TEST_SUITE_P(Periods, StarvedControlTest, testing::Values(4, 20, 100));
 
+// The control thread stalls before any anchor has committed, and then the active fails.
+TEST_F(ClusterTest, NewCallHasAudioWhileTheControlThreadIsStalled) {
+  // A call whose number is a multiple of 3 keeps its source.
+  proto::Call call = border.describe_bridge(Signaling::http);
+  while (get_number(call) % 3 != 0) call = border.describe_bridge(Signaling::http);
+  const HostIndex active = cluster.get_active_host();
+  ASSERT_EQ(start_call(call).outcome, Outcome::ok);
+  ASSERT_EQ(get_status().counters.mapping_commit_count, 0U);
+  cluster.get_relay(active).stall_control_thread(120ms);
+  environment.checker.set_expectations({.max_gap = kPtime});
+  scheduler.advance_time(110ms);
+  environment.checker.check_running_gaps();
+
+  environment.checker.set_expectations({.max_gap = 100ms});
+  cluster.kill_process(active);
+  scheduler.advance_time(500ms);
+  environment.checker.check_running_gaps();
+}
+
 TEST_F(SlowTakeoverTest, SequenceStepIsBoundedAfterAMinuteWithoutAnActive) {
   for (int count = 0; count < 3; ++count) start_call(border.describe_call(2));
   scheduler.advance_time(100ms);

@@ -45,6 +45,24 @@ TEST_F(RepinHoldTest, TheNewEngineGetsTheHeldPacketsFirst) {
   EXPECT_THAT(list_sent_packets(), ElementsAre(Pair(moved_leg.pin_token, 1), Pair(moved_leg.pin_token, 2)));
 }
 
+TEST_F(RepinHoldTest, SetPinsReleasesTheHeldPacketsAndEndsThePreviousPin) {
+  receive_frame(make_remote_frame(leg, make_rtp(1)));
+  submit_command(SetPins{{{leg.slot, moved_leg.engine, moved_leg.pin_token}}});
+  EXPECT_THAT(list_sent_packets(), ElementsAre(Pair(moved_leg.pin_token, 1)));
+  receive_frame(make_engine_frame(leg, make_rtp(1)));
+  EXPECT_EQ(get_drop_count(DropReason::stale_pin), 1U);
+}
+
+TEST_F(RepinHoldTest, ALocalAnchorIsProposedAfterTheLastPins) {
+  receive_frame(make_engine_frame(leg, make_rtp(1)));
+  submit_command(moved_leg);
+  receive_frame(make_engine_frame(moved_leg, make_rtp(100)));
+  EXPECT_EQ(sent.to_remote.size(), 2U);
+  EXPECT_EQ(get_events<MappingProposal>().size(), 1U);
+  advance_time(RepinHold::kDuration);
+  EXPECT_EQ(get_events<MappingProposal>().size(), 2U);
+}
+
 TEST_F(RepinHoldTest, ACallThatIsNotMovedLosesNothing) {
   receive_frame(make_remote_frame(leg, make_rtp(1)));
   advance_time(RepinHold::kDuration);
