@@ -24,7 +24,7 @@ Probes go every 2 ms, and the minimum timeout is 12 ms. [engine-health.md](engin
 Two things broke.
 
 - **10% loss moved calls.** Six lost rounds in a row are 700 times as likely as nine. The first fix tripled every short silence, but then a common delay of 8 ms doubled the timeout.
-  Now only a run of lost probes counts twice; the sequence numbers tell the two apart.
+  Now only a run of lost probes counts three times, up to a timeout of 24 ms; the sequence numbers tell the two apart.
 - **An idle group found its engines unconfirmed.** Keepalives were counted in probe intervals, while an idle round lasts 10 ms. At 2 ms per round they came every 250 ms, and a confirmation lasts 200 ms. They now count the real interval.
 
 ## Local anchors
@@ -51,7 +51,20 @@ A profile of the control thread during the failure of four engines was flat: wak
 - A re-pin now sends the workers 16 bytes per leg, in batches that they prefetch.
 - A worker proposes local anchors only 15 ms after the last batch of pins. Holding them on the control thread would have needed the queue again, because a later proposal must not overtake an earlier one.
 
-RESULTS
+## Results
+
+One run each, with 120,000 calls of which 12,000 at the full rate, on the batched segment. Compilers kept every core busy, so the timeouts had adapted to 30 ms and more. The runs therefore show the time after detection, and not what the shorter timeout gains.
+
+| Code | Detection to the last pin: 6,000 calls; 24,000 | Takeover to the engine's failure | Worst gap: one engine; a host; four engines |
+|---|---|---|---|
+| Before, with all calls at the full rate | 17; 65 ms | 87 ms | 85; 155; 118 ms |
+| Timers and standbys | 14; 68 ms | 24 ms | 63; 67; 108 ms |
+| And local anchors, short pin commands and deferred proposals | 11; 24 ms | 24 ms | 50; 60; 66 ms |
+
+The last three changes were not timed separately. In the simulation, an engine is down at most 16 ms after its crash, and at most 7 ms after a takeover if it failed with the active.
+
+With recorded and transcoded calls on `pomona-engine`, the pins took 35 and 62 ms, and the gaps were 80 and 118 ms, so that target is missed. In a profile, page faults took 20% of the control thread.
+The survivors' recording reports also arrive between the batches of pins, one message per call. Neither was worked on.
 
 ## The agent
 

@@ -178,7 +178,8 @@ void ReplicatedTable::handle_pin_change(const rules::Rule& rule, rules::Pin prev
   if (pins == nullptr || pins->entries.size() >= kMaxEntryCount) {
     pins = &std::get<dataplane::SetPins>(commands.emplace_back(dataplane::SetPins{}));
   }
-  for (const rules::Leg& leg : rule.legs) pins->entries.push_back({leg.slot, rule.pin.engine, rule.pin.token});
+  for (const rules::Leg& leg : rule.get_engine_legs())
+    pins->entries.push_back({leg.slot, rule.pin.engine, rule.pin.token});
   add_session_changes(rule, previous_pin);
 }
 
