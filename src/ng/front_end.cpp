@@ -32,26 +32,26 @@ void FrontEnd::receive_datagram(dataplane::ControlDatagram datagram, WallTime no
   if (!command->options.ignored_flags.empty()) ++ignored_option_count_;
   if (command->type == Command::Type::ping) return send_reply(std::move(datagram), make_reply("pong"));
   const control::Fingerprint fingerprint = compute_fingerprint(datagram);
-  if (refused_commands_.contains(fingerprint)) {
-    const control::Response refusal{control::Outcome::overloaded, "this command was refused before"};
+  if (const auto entry = refusal_causes_.find(fingerprint); entry != refusal_causes_.end()) {
+    const control::Response refusal{control::Outcome::overloaded, "this command was refused before: " + entry->second};
     return send_reply(std::move(datagram), command->is_initial_offer() ? make_refusal_reply(*command, refusal)
                                                                        : make_error_reply(refusal.message));
   }
   if (pending_count_ >= kMaxPendingCount) {
     if (!command->is_initial_offer()) return count_dropped_datagram();
-    record_refusal(fingerprint);
     const std::string cause = fmt::format("{} ng commands are in progress", pending_count_);
+    record_refusal(fingerprint, cause);
     return send_reply(std::move(datagram), make_refusal_reply(*command, {control::Outcome::overloaded, cause}));
   }
 
   enqueue_command(std::move(datagram), std::move(*command), fingerprint, now);
 }
 
-void FrontEnd::record_refusal(control::Fingerprint fingerprint) {
+void FrontEnd::record_refusal(control::Fingerprint fingerprint, const std::string& cause) {
   constexpr std::size_t kMaxRefusalCount = 65536;
-  if (refused_commands_.insert(fingerprint).second) refusal_order_.push_back(fingerprint);
+  if (refusal_causes_.emplace(fingerprint, cause).second) refusal_order_.push_back(fingerprint);
   if (refusal_order_.size() <= kMaxRefusalCount) return;
-  refused_commands_.erase(refusal_order_.front());
+  refusal_causes_.erase(refusal_order_.front());
   refusal_order_.pop_front();
 }
 
@@ -83,7 +83,7 @@ void FrontEnd::execute_step(CallQueues::value_type& entry, Transaction::Step ste
     return backend_.submit_request(std::move(*request), [this, &entry](const control::Response& response) {
       Transaction& transaction = entry.second.front().transaction;
       if (response.outcome == control::Outcome::overloaded && transaction.has_final_refusal()) {
-        record_refusal(transaction.get_fingerprint());
+        record_refusal(transaction.get_fingerprint(), response.message);
       }
       execute_step(entry, transaction.handle_response(response));
     });

@@ -2,7 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <atomic>
 #include <deque>
 #include <list>
@@ -45,7 +45,7 @@ class FrontEnd {
   using CallQueues = absl::node_hash_map<std::string, std::list<PendingCommand>>;
 
   control::Fingerprint compute_fingerprint(const dataplane::ControlDatagram& datagram) const;
-  void record_refusal(control::Fingerprint fingerprint);
+  void record_refusal(control::Fingerprint fingerprint, const std::string& cause);
   void enqueue_command(dataplane::ControlDatagram request, Command&& command, control::Fingerprint fingerprint,
                        WallTime now);
   void execute_step(CallQueues::value_type& entry, Transaction::Step step);
@@ -58,7 +58,7 @@ class FrontEnd {
   DatagramSender send_datagram_;
   CallQueues queues_;
   // An overloaded relay cannot commit a refusal, but a delayed copy of the command must have no effect either.
-  absl::flat_hash_set<control::Fingerprint> refused_commands_;
+  absl::flat_hash_map<control::Fingerprint, std::string> refusal_causes_;
   std::deque<control::Fingerprint> refusal_order_;
   std::size_t pending_count_ = 0;
   std::atomic<std::uint64_t> request_count_ = 0;

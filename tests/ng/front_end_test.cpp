@@ -238,7 +238,8 @@ TEST_F(FrontEnd, DelayedCopyOfARefusedCommandHasNoEffectUnlessItIsADelete) {
   backend.force_response(control::Response{control::Outcome::overloaded, "too many requests are pending"});
   for (const std::string& request : {answer, teardown}) EXPECT_THAT(send_datagram(request), HasSubstr("too many"));
   backend.force_response(std::nullopt);
-  EXPECT_EQ(decode_reply(send_datagram(answer)).at("result"), "error");
+  EXPECT_EQ(decode_reply(send_datagram(answer)).at("error-reason"),
+            "this command was refused before: too many requests are pending");
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
   send_datagram(teardown);
   EXPECT_FALSE(backend.find_record(call_id));
