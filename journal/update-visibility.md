@@ -5,8 +5,8 @@
 Two CI runs failed in `test_negotiation.py`, each on the first packet after an ng answer: once it kept the sender's payload type 97, and once it
 passed as PCMA to a leg that accepts only PCMU. The packet had met the call's previous description.
 
-A loop that sends one packet as soon as the answer returns showed it in 15 of 800 calls, on a busy machine with XDP and `pomona-engine`: 8 of 400
-that had an engine since their offer, and 7 of 400 with direct calls allowed.
+A loop that sends one packet as soon as the answer returns showed it in 14 of 800 calls, on a busy machine with XDP and `pomona-engine`: 8 of 400
+that had an engine since their offer, and 6 of 400 with direct calls allowed.
 
 ## The cause
 
