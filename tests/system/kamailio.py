@@ -23,6 +23,9 @@ KAMAILIO_COMMAND: list[str | Path] = [
 STOCK_CONFIG_PATH = ROOT / "etc/kamailio/kamailio.cfg"
 SECRET = "7f3c9a1e5b2d8c4f"
 PROXY_PORT = 5060
+CONTROL_SOCKET = "tcp:198.18.0.10:2049"
+# With these options, run_kamailio serves run_kamcmd.
+CONTROL_OPTIONS = "--loadmodule=ctl.so", f"--modparam=ctl:binrpc:s:{CONTROL_SOCKET}"
 
 
 def make_rtpengine_scenario(engine_count: int, engine_capacity: int, relay_thread_count: int = 1,
@@ -94,6 +97,10 @@ def run_kamailio(cluster: Cluster, *options: str, config_path: Path | None = Non
             with suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
     wait_until(lambda: not is_port_bound(cluster, PROXY_PORT), f"UDP port {PROXY_PORT} is free")
+
+
+def run_kamcmd(cluster: Cluster, *arguments: str) -> str:
+    return subprocess.check_output(cluster.make_client_command("kamcmd", "-s", CONTROL_SOCKET, *arguments), text=True)
 
 
 @contextmanager

@@ -6,8 +6,8 @@ from collections.abc import Iterator
 
 import pytest
 
-from kamailio import run_kamailio
-from lab import Cluster
+from kamailio import CONTROL_OPTIONS, run_kamailio, run_kamcmd
+from lab import Cluster, wait_until
 from phone import Phone
 from sip_calls import accept_invite, check_audio, connect_call, end_call, has_call, send_reinvite, start_forked_call
 
@@ -16,7 +16,7 @@ pytestmark = pytest.mark.parametrize("shared_cluster", ["reference", "direct"], 
 
 @pytest.fixture(scope="module")
 def cluster(shared_cluster: Cluster) -> Iterator[Cluster]:
-    with run_kamailio(shared_cluster):
+    with run_kamailio(shared_cluster, *CONTROL_OPTIONS):
         yield shared_cluster
 
 
@@ -69,6 +69,9 @@ def test_fast_response_to_the_first_bye_does_not_suppress_the_second(cluster: Cl
 def test_refused_early_answer_and_a_final_response_without_sdp(cluster: Cluster) -> None:
     caller, callee = start_call(cluster)
     callee.send_response(183, make_refused_sdp(callee))
+    # Otherwise another worker of the proxy could handle the later responses first.
+    wait_until(lambda: caller.call_id in run_kamcmd(cluster, "htable.dump", "pomona_refused"),
+               "the proxy has recorded the refusal")
     callee.send_response(180)
     assert caller.receive_message("SIP/2.0 18").text.startswith("SIP/2.0 180")
     callee.send_response(200)

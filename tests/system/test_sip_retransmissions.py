@@ -1,13 +1,12 @@
 """Through the example Kamailio configuration, a late, repeated or rejected message leaves the call as it is."""
 
 import re
-import subprocess
 import time
 from collections.abc import Iterator
 
 import pytest
 
-from kamailio import run_kamailio
+from kamailio import CONTROL_OPTIONS, run_kamailio, run_kamcmd
 from lab import Cluster
 from phone import BOUNDARY, Phone
 from rtp import RtpEndpoint
@@ -16,13 +15,12 @@ from sip_calls import accept_invite, check_audio, connect_call, end_call, has_ca
 pytestmark = pytest.mark.parametrize("shared_cluster", ["reference", "direct"], indirect=True)
 # Kamailio's tm module keeps a completed transaction for 5 s.
 TRANSACTION_EXPIRY_S = 6
-CONTROL_SOCKET = "tcp:198.18.0.10:2049"
 ISUP_PART = f"--{BOUNDARY}\r\nContent-Type: application/isup\r\n\r\n\x01\x00\x20\x00\r\n"
 
 
 @pytest.fixture(scope="module")
 def cluster(shared_cluster: Cluster) -> Iterator[Cluster]:
-    with run_kamailio(shared_cluster, "--loadmodule=ctl.so", f"--modparam=ctl:binrpc:s:{CONTROL_SOCKET}"):
+    with run_kamailio(shared_cluster, *CONTROL_OPTIONS):
         yield shared_cluster
 
 
@@ -138,8 +136,7 @@ def test_sdp_after_a_binary_part_is_rewritten_or_declined(cluster: Cluster) -> N
 
 def test_proxy_keeps_nothing_for_an_ended_call(cluster: Cluster) -> None:
     def count_entries() -> int:
-        command = cluster.make_client_command("kamcmd", "-s", CONTROL_SOCKET, "rtpengine.get_hash_total")
-        return int(re.findall(r"\d+", subprocess.check_output(command, text=True))[0])
+        return int(re.findall(r"\d+", run_kamcmd(cluster, "rtpengine.get_hash_total"))[0])
 
     initial_count = count_entries()
     for _ in range(3):
