@@ -62,8 +62,8 @@ class FaultInjector {
   void impair_host(HostIndex host, Duration duration);
   void degrade_and_restart_host(HostIndex host, Duration duration);
   // Restarts a random set of the group's relays, listed or not, some of them in the middle of a control iteration.
-  void interrupt_repin(std::size_t group, Duration duration);
   void restart_relays(std::size_t group, Duration duration);
+  void interrupt_repin(std::size_t group, Duration duration);
   // A relay leaves its group as after SIGTERM, and is killed at any stage of that.
   void shut_down_relay(HostIndex host, Duration duration);
   void stall_witness(HostIndex host, Duration duration);
