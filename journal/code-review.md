@@ -318,6 +318,7 @@ and not as a hunt for defects. I had written none of it.
   most of `src/replication/journal.cpp`, and the new parts of `src/ctl`. That is about a sixth of the added product code.
 - **Scanned by script, all of it:** everyday words in names and comments, function names without a verb, functions above 55 lines, names that nothing uses, headers that nothing includes,
   Python helpers of the same name, and words of the removed designs (etcd, the merge).
+- **The last 8,000 added lines** (installation, opaque streams, overload, the delivery score) landed during the review. They had the scans for vocabulary and duplicates, which found one more `has_room`. Of them, only the delivery score and the handover planner were read.
 - A token-based duplicate detector reported 49 pairs, 47 of them alike in shape only. The other two are the overrides of one interface. As in the first review, it found none of the real duplicates, whose names differed.
 
 The code that was read follows the style reference: protocol logic takes `now` and returns effects, identifiers have types, queues are bounded, and errors name the field and the value.
