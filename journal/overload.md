@@ -28,7 +28,7 @@ A wrong refusal is an outage, so each known way to overestimate the load has its
 | A stopped vCPU, which the guest may charge to the thread | It is also at most 1.5 times the frames' count times the cost of the **median** frame |
 | A burst of setups | The time for commands is subtracted, and so are eight packets per command, which are the new legs' first |
 | Position reports and timers for many quiet legs | The factor of 1.5 |
-| The fixed cost of a poll at a low load | No load while the median frame's poll has under 32 frames and takes under 100 µs. No capacity below half of the limit |
+| The fixed cost of a poll at a low load | No load while the median frame's poll has under 32 frames and takes under 100 µs. No capacity below 70% of the limit |
 | Catching up after a stall | The median of nine windows of 50 ms |
 | A flood, or ng requests | At most two frames count per forwarded packet |
 
@@ -55,6 +55,20 @@ The CPU's speed varied by a third within seconds, and calls that were admitted i
 
 With the XDP port, `media.kernel_forwarding = false` and the defaults otherwise, one worker was held at 5,400 calls, of 13,000 offered. Its gaps were below 15 ms from then on; the run's loss of 6e-3 had a stall of the whole lab before that.
 The kernel's meter was tried with a limit of 4%, which held the calls at 12,000 of 21,000. The lab cannot saturate that path, because its feeders cost more than the relay and move between CPUs.
+
+## Wrong refusals at full size
+
+On a host with 3 to 10% of steal time, the version above refused 10,236 setups in `failure_matrix.toml` and 30,369 in `direct_full_rate.toml`, whose traffic is steady. Those runs were not traced. There are two likely causes.
+
+- A worker's CPU time is not proportional to its packets. Two workers used 0.32 of a core each at 2.2 M packets/s, 0.52 at 5.0 and 0.73 at 8.7. Workers that pass direct calls to each other have still smaller batches.
+- Catching up after a fault, or a slow host, exceeds 85% for 250 ms. The capacity then fell below a rate that the relay had been carrying.
+
+| Rule, one run each on 16 CPUs that other work also used | `packet_overload.toml` | Direct calls at 6 to 7 M packets/s |
+|---|---|---|
+| Refuse only once the queue has not been empty for 2 ms | Admitted 75,000 calls, a quarter too many; loss 8e-2 | No refusal |
+| **A load counts only in long polls or with a queue that stays full, and steady traffic is accepted unless the worker is saturated for 3 s** | Admitted 59,000; loss 3e-2, with gaps of over 100 ms long before the limit | No refusal |
+
+A backlog comes too late for a burst: the calls that caused it stay.
 
 ## The control thread
 

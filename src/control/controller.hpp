@@ -47,7 +47,9 @@ class Controller {
   void set_groups(std::vector<GroupPrefix> prefixes, std::map<GroupId, Ipv4Address> addresses = {});
   void set_sbc_limits(const std::vector<SbcLimit>& limits) { state_.get_sbc_limiter().set_limits(limits, get_table()); }
   // Takes the result of Dataplane::measure_load.
-  void record_packet_load(double load) { packet_admission_.record_load(load, get_table().get_packet_rate()); }
+  void record_packet_load(double load, bool is_confirmed) {
+    packet_admission_.record_load(load, is_confirmed, get_table().get_packet_rate());
+  }
   const PacketStatus& get_packet_status() const { return packet_admission_.get_status(); }
   replication::LogIndex get_last_log_index() const { return replica_.get_last_index(); }
   const replication::Replica& get_replica() const { return replica_; }

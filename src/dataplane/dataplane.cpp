@@ -147,13 +147,15 @@ void Dataplane::poll_events(std::vector<Event>& events) {
   }
 }
 
-double Dataplane::measure_load() {
+PacketLoad Dataplane::measure_load() {
   SharedState& shared = state_->shared;
-  double load = 0;
+  PacketLoad load;
   if (const port::KernelForwarder* const forwarder = shared.port.get_kernel_forwarder()) {
-    load = state_->kernel_load_meter.finish_window(shared.read_clock(), forwarder->read_cpu_counters());
+    load = {state_->kernel_load_meter.finish_window(shared.read_clock(), forwarder->read_cpu_counters()), true};
   }
-  for (const WorkerChannel& channel : shared.channels) load = std::max(load, channel.load.load());
+  for (const WorkerChannel& channel : shared.channels) {
+    if (const double share = channel.load; share > load.share) load = {share, channel.has_backlog};
+  }
   return load;
 }
 
@@ -186,6 +188,7 @@ void Dataplane::run_worker(std::size_t worker_index, const std::stop_token& stop
     while (timeout == Duration::zero() && !stop_token.stop_requested()) {
       timeout = state_->workers[worker_index]->poll_queues(&load_meter);
       if (!load_meter.is_window_complete(channel.progress_time)) continue;
+      channel.has_backlog = load_meter.has_backlog();
       channel.load = load_meter.finish_window(shared.read_clock(), read_cpu_time(CLOCK_THREAD_CPUTIME_ID), counters);
     }
     if (const auto next_start_time = pacer.finish_cycle(start_time, counters)) {

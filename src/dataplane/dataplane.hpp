@@ -15,6 +15,13 @@
 
 namespace pomona::dataplane {
 
+struct PacketLoad {
+  // Of one CPU.
+  double share = 0;
+  // Larger batches would not lower `share`: the worker has a backlog, or it is the kernel's cost per packet.
+  bool is_confirmed = false;
+};
+
 class Dataplane {
  public:
   // Workers call both functions, concurrently. `wake_control_thread` must not block, and must cause a later call of
@@ -34,7 +41,7 @@ class Dataplane {
 
   // Returns the share of the busiest worker, or CPU that forwards in the kernel, that packets have recently taken. Call
   // it every kLoadWindow. Only run_worker measures a worker.
-  double measure_load();
+  PacketLoad measure_load();
 
   // Replaces DataplaneConfig::peer_media_addresses.
   void set_peer_media_addresses(const std::vector<Ipv4Address>& addresses);

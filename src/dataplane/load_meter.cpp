@@ -9,6 +9,9 @@ namespace {
 // A poll below both of these mostly shows its fixed cost, which more load would amortize.
 constexpr std::size_t kMinFrameCount = 32;
 constexpr Duration kMinPollDuration = 100us;
+// Below both of these, more load would make the batches larger and each frame cheaper.
+constexpr Duration kMinFullPollDuration = 300us;
+constexpr Duration kMinBacklogAge = 1ms;
 // The median of fewer polls could be one that was preempted.
 constexpr std::size_t kMinPollCount = 8;
 // Timers, position reports and system calls count only up to this multiple of the frames' own time.
@@ -37,6 +40,16 @@ std::uint64_t count_forwarded_packets(const port::KernelCounters& counters) {
 void WorkerLoadMeter::record_commands(std::size_t command_count, Duration duration) {
   command_count_ += command_count;
   command_time_ += duration;
+}
+
+bool WorkerLoadMeter::has_backlog() const {
+  std::uint64_t frame_count = 0;
+  std::uint64_t delayed_count = 0;
+  for (const Poll& poll : polls_) {
+    frame_count += poll.frame_count;
+    if (poll.duration >= kMinFullPollDuration || poll.queue_age >= kMinBacklogAge) delayed_count += poll.frame_count;
+  }
+  return 2 * delayed_count > frame_count;
 }
 
 double WorkerLoadMeter::estimate_frame_time_s(std::uint64_t max_frame_count) {

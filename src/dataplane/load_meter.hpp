@@ -19,8 +19,13 @@ class WorkerLoadMeter {
   // These two take elapsed times, which may include a preemption.
   void record_commands(std::size_t command_count, Duration duration);
   void record_frames(std::size_t frame_count, Duration duration) { polls_.push_back({frame_count, duration}); }
+  // The port's queue had not been empty for `duration` when the worker finished the frames that it has just recorded.
+  void record_queue_age(Duration duration) { polls_.back().queue_age = duration; }
 
   bool is_window_complete(TimePoint now) const { return now >= start_time_ + kLoadWindow; }
+  // Returns whether most frames of the current window came in long polls, or from a queue that was not emptied between
+  // polls.
+  bool has_backlog() const;
   // Returns the load since the previous call, from 0 to 1. `cpu_time` and `counters` are the worker's totals.
   double finish_window(TimePoint now, Duration cpu_time, const Counters& counters);
 
@@ -28,6 +33,7 @@ class WorkerLoadMeter {
   struct Poll {
     std::size_t frame_count = 0;
     Duration duration{};
+    Duration queue_age{};
 
     double get_frame_cost_s() const { return to_seconds(duration) / frame_count; }
   };

@@ -74,6 +74,7 @@ struct WorkerChannel {
   alignas(kCacheLineSize) std::atomic<TimePoint> progress_time{};
   // See WorkerLoadMeter.
   std::atomic<double> load = 0;
+  std::atomic<bool> has_backlog = false;
   // Of the worker's legs that have a remote endpoint: those behind the gateway, and the others.
   std::atomic<int> routed_leg_count = 0;
   std::atomic<int> on_link_leg_count = 0;

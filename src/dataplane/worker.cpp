@@ -74,6 +74,8 @@ Duration Worker::poll_queues(WorkerLoadMeter* load_meter) {
   if (kernel_flows_) update_kernel_flows();
   if (load_meter != nullptr && is_forwarding && last_batch_size_ > 0) {
     load_meter->record_frames(last_batch_size_, receive_duration + (read_meter_clock() - flush_time));
+    load_meter->record_queue_age(context_.now -
+                                 std::max(link_monitor_.get_empty_queue_time(), context_.activation_time));
   }
 
   if (has_applied_commands || has_direct_frames || last_batch_size_ > 0 || !unhandled_frames_.empty() ||

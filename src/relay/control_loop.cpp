@@ -72,7 +72,8 @@ void ControlLoop::update_packet_load(TimePoint now) {
   next_load_time_ = now + dataplane::kLoadWindow;
   control::Controller& controller = iteration_.get_controller();
   overload_logger_.log_changes(controller.get_packet_status(), now);
-  controller.record_packet_load(dataplane_.measure_load());
+  const auto [share, is_confirmed] = dataplane_.measure_load();
+  controller.record_packet_load(share, is_confirmed);
 }
 
 void ControlLoop::report_invalid_message(const std::string& reason) {

@@ -44,6 +44,18 @@ TEST_F(WorkerLoadMeterTest, FewFramesThatAreExpensiveAreLoad) {
   EXPECT_NEAR(finish_window(0.9), 0.9, 1e-6);
 }
 
+TEST_F(WorkerLoadMeterTest, BacklogNeedsLongPollsOrAQueueThatStaysFull) {
+  record_polls(400, 200, 100us);
+  EXPECT_FALSE(meter.has_backlog());
+  record_polls(50, 2000, 400us);
+  EXPECT_TRUE(meter.has_backlog());
+  finish_window(1);
+  record_polls(1, 60, 100us);
+  EXPECT_FALSE(meter.has_backlog());
+  meter.record_queue_age(2ms);
+  EXPECT_TRUE(meter.has_backlog());
+}
+
 TEST_F(WorkerLoadMeterTest, CommandsAreNoLoad) {
   record_polls(100, 1000, 200us);
   meter.record_commands(100, 25ms);

@@ -17,7 +17,8 @@ class PacketAdmission {
   explicit PacketAdmission(const Config& config) : config_(config) {}
 
   // Every 50 ms: calls with a total of `packet_rate` have taken `load` of the busiest forwarding CPU.
-  void record_load(double load, std::uint64_t packet_rate);
+  // See dataplane::PacketLoad for `is_confirmed`.
+  void record_load(double load, bool is_confirmed, std::uint64_t packet_rate);
   // Returns why an ordinary setup that would raise the total to `packet_rate` is refused.
   Result<> check_setup(std::uint64_t packet_rate);
   const PacketStatus& get_status() const { return status_; }
@@ -28,13 +29,17 @@ class PacketAdmission {
 
   struct Sample {
     double load = 0;
-    // Infinite if the load was too low to tell.
+    double packet_rate = 0;
+    // Infinite if the load was too low to tell, or not confirmed.
     double capacity = std::numeric_limits<double>::infinity();
   };
 
   const Config& config_;
   // The latest is first.
   std::array<Sample, kSampleCount> samples_;
+  // These two count intervals: since the load has been at saturation, and until the last refusal is no longer recent.
+  int saturated_count_ = 0;
+  int remaining_overload_count_ = 0;
   double max_capacity_ = std::numeric_limits<double>::infinity();
   PacketStatus status_;
 };
