@@ -78,7 +78,7 @@ MUTATIONS = [
                 "return effects_.send_to_dataplane(dataplane::SetMapping{proposal.slot, proposal.mapping});",
             )
         ],
-        "ControlOutageTest.CallsSurviveTheLossOfTheActiveAndAnEngineDuringIt",
+        "ControlOutageTest.LinksResumeAfterAPauseOfEachRelayAndAMediaOutage",
         "P4: ",
     ),
     Mutation(
