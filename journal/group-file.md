@@ -34,6 +34,9 @@ issue its own certificate, so no workstation holds a key whose loss would stop t
 - The runbook said to run `ctl wait --voters N` before stopping removed voters. That is a minimum, so it returned at once after a removal. `--max-voters` now waits.
 - One of nine runs of the guide's test failed: after two outages in a row, `ctl wait` had accepted a standby that still counted as lossy, and the switchover to it was refused.
   The test now waits until that relay's delivery score has recovered.
+- Most runs took 30 s longer than the others. The guide stopped both phones at once, so one exited before it had answered the other's BYE.
+- One run had a gap of 873 ms after the loss of two hosts, on four cores that another cluster also used. The takeover took 217 ms, and the two engines were declared down 550 ms later:
+  their silence is counted in probe rounds, of which a starved control thread makes fewer. Without `CAP_SYS_RESOURCE`, the test's containers cannot give the relay its priorities.
 - A first tester found errors that named a line of the deleted staging file. They now name the service and the key.
 
 ## The demo
