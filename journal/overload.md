@@ -63,12 +63,13 @@ On a host with 3 to 10% of steal time, the version above refused 10,236 setups i
 - A worker's CPU time is not proportional to its packets. Two workers used 0.32 of a core each at 2.2 M packets/s, 0.52 at 5.0 and 0.73 at 8.7. Workers that pass direct calls to each other have still smaller batches.
 - Catching up after a fault, or a slow host, exceeds 85% for 250 ms. The capacity then fell below a rate that the relay had been carrying.
 
-| Rule, one run each on 16 CPUs that other work also used | `packet_overload.toml` | Direct calls at 6 to 7 M packets/s |
+| Rule, one run each on CPUs that other work also used | `packet_overload.toml` | Direct calls at 6 to 7 M packets/s |
 |---|---|---|
 | Refuse only once the queue has not been empty for 2 ms | Admitted 75,000 calls, a quarter too many; loss 8e-2 | No refusal |
 | **A load counts only in long polls or with a queue that stays full, and steady traffic is accepted unless the worker is saturated for 3 s** | Admitted 59,000; loss 3e-2, with gaps of over 100 ms long before the limit | No refusal |
 
-A backlog comes too late for a burst: the calls that caused it stay.
+A backlog comes too late for a burst: the calls that caused it stay. Three more runs of the chosen rule peaked at 71,000, 62,000 and 55,000 calls, and lost 0.33, 1e-2 and 6e-3.
+Other real-time labs ran on the machine in all four, so **a loss of at most 1e-4 is not shown for this rule**. A worker that does not get its CPU has a low load, which is the probable cause of the 0.33.
 
 ## The control thread
 
