@@ -52,3 +52,59 @@ of the next lab then sent to segments of one that still ran. Sixteen one-group l
 and stale packets, and gaps of 30 minutes, which was the difference between two labs' clocks. A four-group lab counted 51
 such packets 12 s before its own start; another refused 10,995 setups. I ran all of these again at fixed times, 36 s apart,
 and the tables have those runs.
+
+## Power loss
+
+`benchmarks/fleet/rack_power_loss.toml` and `total_power_loss.toml`, with the default timers: 12,000 calls and 200 setups/s on 13
+machines. A power loss killed a machine's processes without closing their connections, and dropped its unsynced writes. The
+machine's nodes were started again 1 s later. The runs at `8663bae8` had 4 cores for each relay, the SBC and the segment, and 2 for
+each other node. The two at `e920a08` had 1 to 4. "Steal" is steal time divided by the CPU time used, on the median and on the worst
+machine.
+
+**The votes and journals survived.** No run lost a call, misdelivered a packet, stepped a counter back or refused a setup, and
+every fault's worst gap was within its limit. **Most runs still failed,** on P3 or on digits.
+
+### A rack
+
+The rack holds a relay, a witness and two of the six engines. The limit is 500 ms.
+
+| Run | The rack's relay | Worst gap | Late losses | Other gaps (worst) | Digits | Unplanned takeovers, re-pins | Steal | Result |
+|---|---|---|---|---|---|---|---|---|
+| `e920a08` | Active | 304 ms | 0 | 43 (176 ms) | 10 | 0, 0 | Up to 1.7 | Failed |
+| Seed 1 | Standby | 142 ms | 533 | 0 (87 ms) | 0 | 0, 3 | 0.2, 1.6 | Failed |
+| Seed 2 | Standby | 104 ms | 141 | 150 (235 ms) | 1 | 1, 0 | 0.4, 1.3 | Failed |
+| Seed 3 | Standby | 88 ms | 0 | 0 (42 ms) | 0 | 0, 0 | 0.4, 1.2 | Passed |
+
+"Late losses" is `recovery_deadline_misses`, "other gaps" is `unaffected_stream_gaps`, and "digits" is `dtmf_violations`. Every late
+loss that a report lists is one packet of a scaled stream.
+
+I had assumed that `relay:0` is the active, as the scenario's comment says. Another relay was in all three seeds, so they tested
+no takeover.
+
+In seed 1, the active declared an engine outside the rack down four times, twice before the fault. That engine's machine had the most
+steal time. In seed 2, most of the listed violations are at an unplanned takeover, 16 s after the fault. So stalled machines are the
+likely cause, but the reports list only five examples per counter, and no run on quiet machines confirms it.
+
+### Every voter
+
+The voters were down for about 1.5 s. The limit is 11 s, which allows for a slower start.
+
+| Run | Worst gap | Late losses | Other gaps (worst) | Digits | Unplanned takeovers, re-pins | Steal | Result |
+|---|---|---|---|---|---|---|---|
+| `e920a08` | 1,649 ms | 4,372 | 82 (125 ms) | 1,310 | 0, 0 | Up to 1.7 | Failed |
+| Seed 1 | 1,706 ms | 0 | 0 (37 ms) | 1,343 | 0, 1 | 0.3, 1.6 | Failed |
+| Seed 2 | 1,798 ms | 164 | 0 (74 ms) | 1,285 | 0, 1 | 0.5, 1.0 | Failed |
+| Seed 3 | 1,974 ms | 0 | 0 (77 ms) | 1,301 | 0, 1 | 0.5, 1.3 | Failed |
+
+In the three seeds, each relay loaded its disk copy in 66 to 110 ms, and the takeover took 91 to 294 ms.
+
+The digits fail in every run, and the machines are not the cause. After a start from disk, a leg is silent until its SBC sends, and a
+scaled leg sends only every 4 s. The listed digits are all toward an SBC, and within those 4 s. A leg at full rate sends after 20 ms.
+The checker does not allow for this, so the scenario cannot pass as it is written.
+
+At `e920a08`, the segment's machine was saturated; its late losses and other gaps did not occur on one machine. The listed late losses of
+seed 2 are 17 s after the recovery, and were not traced.
+
+The same scenario on one machine lost 2 calls, which were set up 7 and 11 ms before the fault. That is within the
+[documented limit](../docs/recovery.md#after-a-total-power-loss) of 100 ms. No run here lost one, although about 20 calls are set up in
+100 ms, so these runs do not measure that limit.
