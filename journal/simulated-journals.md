@@ -114,4 +114,18 @@ and more excuses, and because it had known ways to lose acknowledged calls, whic
 
 ## What still fails
 
-The two open seeds above show the one cause that is known.
+**The goal of 10,000 passing seeds is missed: of seeds 50,001 to 60,000, six fail.** None loses a call, misdelivers a packet, or loses or doubles a digit.
+The first 3,000 ran on `0d50744`, and the rest on `8663bae`, which changes only code that the simulation does not run. The 911 seeds of CI pass on both.
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 53208, 57106, 59669 | One old packet of a bridged call follows newer audio | The successor in a switchover [lacks the final report](continuing-sources.md#not-fixed) |
+| 57576 | One packet is sent twice | A duplicate from a slow clock arrives while the anchor that corrects that clock is being committed, and counts as a restart |
+| 56164 | A gap of 5.3 ms exceeds its bound | A switchover for a lossy link ends just after the faults have |
+| 57420 | A gap of 3.02 ms exceeds its bound | A digit's anchor is committed during a change of the voters |
+
+| Earlier code | Seeds | Failed |
+|---|---|---|
+| `29b58a5` | About 1,700 | 4, [all fixed](continuing-sources.md) |
+| With those fixes | 1,500 | 0 |
+| `7b8e738` | 1,500 | 2. One lacked the final report. In the other, the refusal of a retransmitted ng command omitted the cause, which is fixed |
