@@ -74,16 +74,21 @@ The rack holds a relay, a witness and two of the six engines. The limit is 500 m
 | Seed 1 | Standby | 142 ms | 533 | 0 (87 ms) | 0 | 0, 3 | 0.2, 1.6 | Failed |
 | Seed 2 | Standby | 104 ms | 141 | 150 (235 ms) | 1 | 1, 0 | 0.4, 1.3 | Failed |
 | Seed 3 | Standby | 88 ms | 0 | 0 (42 ms) | 0 | 0, 0 | 0.4, 1.2 | Passed |
+| Seed 4 | Standby | 65 ms | 693 | 1 (104 ms) | 16 | 0, 0 | 0.02, 0.2 | Failed |
+| Seed 5 | Active | 84 ms | 592 | 0 (55 ms) | 20 | 0, 0 | 0.03, 0.2 | Failed |
 
 "Late losses" is `recovery_deadline_misses`, "other gaps" is `unaffected_stream_gaps`, and "digits" is `dtmf_violations`. Every late
 loss that a report lists is one packet of a scaled stream.
 
-I had assumed that `relay:0` is the active, as the scenario's comment says. Another relay was in all three seeds, so they tested
-no takeover.
+I had assumed that `relay:0` is the active, as the scenario's comment says. Any relay can win the first election, so seeds 1 to 4 tested
+no takeover at the fault. Seeds 4 and 5 ran on a second set of machines. Before them I tried a switchover to `relay:0` at the start of
+the scenario. That run ended before the fault, because the API refuses a switchover to the relay that is already active.
 
 In seed 1, the active declared an engine outside the rack down four times, twice before the fault. That engine's machine had the most
-steal time. In seed 2, most of the listed violations are at an unplanned takeover, 16 s after the fault. So stalled machines are the
-likely cause, but the reports list only five examples per counter, and no run on quiet machines confirms it.
+steal time. In seed 2, most of the listed violations are at an unplanned takeover, 16 s after the fault. So I blamed stalled
+machines. But seeds 4 and 5 failed with little steal time. In each, the listed violations are within 200 ms of each other, 10 to 12 s after
+the fault, in both directions. **Their cause is not known:** it may be the tunnels, the lab or the relay. A report lists only five
+examples per counter.
 
 ### Every voter
 
