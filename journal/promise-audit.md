@@ -495,3 +495,55 @@ outage until it ends, so they do not fail on it.
 
 One product change followed those runs: restarted counters now queue behind a waiting packet. At 1bdd53f, its author repeated the unchanged audit on the
 segment (`--seed 77 --background-calls 30000`, 16 cores), and it passed. The XDP run was not repeated, and its `junk` failure stands.
+
+## The audit of release 0.3.0
+
+`8663bae8` is the release's last change of the product. Of that product I had written the wait of an update ([update-visibility.md](update-visibility.md)) and one check of `ctl wait`.
+Each run had four vCPUs of a guest with a load average of 30 to 100, where the audit asks for six quiet ones. Steal time was below 2 CPU-seconds in each run of the first table.
+The client kept 60 calls, direct and on engines, and 45 under random pauses. "All" is one round of 70 incidents. Settings are the defaults, except the idle timeout of 4 s.
+Each seed ran once.
+
+| Code | Network, engines | Incidents, seed | Calls | Requests | RTP packets | Relay kill | Engine kill | Violations |
+|---|---|---|---|---|---|---|---|---|
+| `8663bae8` | XDP, native | All, 56 | 4,697 | 40,761 | 674,536 | 51 ms | 32 ms | None |
+| `8663bae8` | XDP, native, two groups | All, 51 | 4,823 | 42,038 | 731,342 | 130 ms | 60 ms | **221 gaps, 2 digits (1)** |
+| `8663bae8` | XDP, rtpengine | All, 55 | 4,595 | 40,279 | 683,218 | 80 ms | 61 ms | **6 gaps (1)**; 32 packets (c) |
+| `8663bae8` | Segment, reference, 6,000 background calls | All, 53 | 4,279 | 37,363 | 622,676 | 82 ms | 45 ms | None |
+| `8663bae8` | Segment, reference, 600 background calls | Four schedules of pauses, 54 | 2,048 | 15,679 | 329,212 | | | None |
+| `be5dbd4` to `8663bae8` | XDP, rtpengine | 13 steps of the upgrade, 52 | 865 | 7,203 | 133,702 | 32 ms | 62 ms | None |
+| `9104f15d` | XDP, native, two groups | All, 41 | 4,992 | 43,646 | 746,755 | 131 ms | 51 ms | **10 swapped packets (2), 43 gaps (3)** |
+| `9104f15d` | XDP, rtpengine | All, 43 | 4,760 | 41,582 | 699,348 | 31 ms | 50 ms | None |
+| `9104f15d` | Segment, reference, 6,000 background calls | All, 42 | 4,500 | 39,082 | 648,829 | 81 ms | 25 ms | None |
+
+No run lost a call outside the documented window of a power loss, revived one, misdelivered a packet or overloaded an engine. **No run with two groups passed.** Earlier runs, while I prepared these:
+
+| Code | Run | Violations |
+|---|---|---|
+| `f3f15717` | XDP, native, two groups; all, seed 31; 4,852 calls | 25 gaps and 4 moves that lost more than one packet (1); 364 frames (d) |
+| After `eff081a2` | XDP, native, two groups; 11 incidents | Mistakes a and b |
+| After `1430d60b` | The upgrade, through the old lab's proxy; 13 steps | 61 gaps of up to 1.5 s (4); refusals that my client read into 0.2.0's warning about the flag `route` |
+| The same | The upgrade with direct links; 628 calls | None |
+| Up to `8663bae8` | `test_audit.py`, ten times | Gaps in three (1), at a load average above 100 |
+
+| | Violation | Evidence | State |
+|---|---|---|---|
+| 1 | P3: gaps of streams that no fault affected; the examples are 100 to 400 ms. P4: two digits without their end | In each case a thread of the cluster waited 200 to 820 ms for a CPU at about that time. The digit that I traced fell into a takeover that no incident had caused | Fits the limit that P3 needs a host that runs its nodes. That is a correlation |
+| 2 | P4: ten streams got their second packet before their first | The first arrived 19 ms after it was sent, and 1 ms behind the second, which took 0.1 to 0.5 ms. It was the first 20 ms of the run. Probably the kernel's forwarding overtook a frame that the worker had already transmitted | Open, not traced. Seen once |
+| 3 | P3: audio returned up to 0.1 s late after all voters had rebooted | One relay opened its XDP port 0.7 s after the last process had started, and the group waited for its disk copy | Open. The other runs met that deadline |
+| 4 | P3: one relay's crash stopped all audio until it returned | The witnesses voted over UDP, but had no TCP link and so no log. `ctl wait --voters 5` counted them all the same | The upgrade steps require that link. `ctl wait` now counts only voters that have the log |
+
+The audit's own mistakes:
+
+- **a.** It did not know that the first `delete` after a refused re-offer keeps the call. Fixed.
+- **b.** It counted loss in planned work on a leg that had sent nothing since a power loss. Fixed.
+- **c.** A setup was acknowledged within 1 ms of a power loss, and lost. Its duplicate created the call anew with the same ports, and the checker reported the new SSRC. Not fixed.
+- **d.** On a lossy media network, a new active logged `virtual_mac_frozen` and sent from its own MAC, as documented, for about 0.3 s. The check took that for a second sender. Not fixed. The log's advice is wrong in that case.
+
+The upgrade used a one-off driver that is not in the repository. It runs the audit's client and checker on the lab of `be5dbd4`, without `route`. It stops etcd, and then replaces the witnesses,
+the standbys, the active and the five agents, and kills the new active. No step before the agents may lose a packet.
+
+These runs do not cover:
+
+- The guide's hosts, packages and TLS. The audit has the guide's three relays and two witnesses, but in a lab. `test_deployment.py` covers that layout with its own, smaller checks, and passed at `8663bae8`.
+- Calls that enter through the second group, or faults in it. It only shared the engines and answered claims.
+- Opaque streams, media commands, transcoding, recording, and more than 6,000 calls.
