@@ -183,7 +183,7 @@ One machine, UDP, with the active paused for 55 ms eight times per run. The wors
 
 My first version of the second row failed all six runs that had it: a session that started just after a boundary left its schedule.
 
-The three runs of `machine_faults.toml` on 212 machines were decided in advance, and are in [scaling.md](../docs/scaling.md#machine-faults).
+The three runs of `machine_faults.toml` on 212 machines were decided in advance, and are in [earlier-figures.md](earlier-figures.md#machine-faults).
 No established call had a gap above 100 ms outside the faults, but two runs failed on one stream each:
 
 - Seed 1: a call was set up just after the rack's power loss, on a healthy engine and relay. Its session started 2 ms
