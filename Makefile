@@ -8,6 +8,9 @@ PYTHON_FILES = $(shell find tools tests benchmarks -name '*.py')
 TYPED_PYTHON_FILES = $(shell find tools tests/audit benchmarks -name '*.py' ! -name 'test_*' ! -name conftest.py)
 CORE_COUNT := $(shell nproc)
 FUZZ_SECONDS ?= 600
+# With relative paths in its keys, ccache shares objects between checkouts.
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := 1
 
 .NOTPARALLEL:
 .PHONY: build dependencies configure build-all test-dependencies test unit-test system-test mutation-test \
