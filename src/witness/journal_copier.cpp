@@ -1,13 +1,27 @@
 #include "witness/journal_copier.hpp"
 
 #include <fcntl.h>
-#include <sys/sendfile.h>
 
 #include "net/logging.hpp"
 
 namespace pomona::witness {
+namespace {
 
 using port::check_system_call;
+
+constexpr std::uint64_t kMaxReadSize = 256 << 10;
+
+// Replaces `buffer` with bytes of `source` from `offset` on. Returns false if its file has been closed.
+bool read_source(const JournalCopier::Source& source, std::uint64_t offset, std::string& buffer) {
+  const std::shared_ptr<const port::Descriptor> file = source.file.lock();
+  if (!file) return false;
+  buffer.resize(std::min(source.size - offset, kMaxReadSize));
+  const auto size = static_cast<int>(pread(file->get(), buffer.data(), buffer.size(), static_cast<off_t>(offset)));
+  if (check_system_call(size, "read the runtime file") == std::ssize(buffer)) return true;
+  throw std::runtime_error(fmt::format("the runtime file has {} bytes, expected {}", offset + size, source.size));
+}
+
+}  // namespace
 
 JournalCopier::JournalCopier(std::string path, std::function<void()> handle_sync)
     : path_(std::move(path)),
@@ -23,7 +37,7 @@ JournalCopier::~JournalCopier() {
 
 void JournalCopier::set_current_source(Source source, std::uint64_t version) {
   const std::scoped_lock lock(mutex_);
-  if (inputs_.next.file == source.file) inputs_.next = {};
+  if (inputs_.next.has_same_file(source)) inputs_.next = {};
   inputs_.current = std::move(source);
   inputs_.version = version;
 }
@@ -34,11 +48,12 @@ void JournalCopier::set_next_source(Source source) {
 }
 
 void JournalCopier::release_file(std::shared_ptr<const port::Descriptor> file) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   for (Source* source : {&inputs_.current, &inputs_.next}) {
-    if (source->file == file) *source = {};
+    if (source->has_same_file({file})) *source = {};
   }
-  inputs_.released_files.push_back(std::move(file));
+  lock.unlock();
+  closer_loop_.post_task([file = std::move(file)] {});
 }
 
 void JournalCopier::request_sync() {
@@ -60,22 +75,19 @@ void JournalCopier::run_thread() {
   for (TimePoint deadline = Clock::now();;) {
     const Inputs inputs = wait_for_inputs(deadline, result.has_value());
     deadline = Clock::now() + kSyncInterval;
-    // The disk copy stays as it is, and the removed file's memory is freed.
-    if (!inputs.current.file) current_copy_.reset();
     result = catch_file_error([&] {
-      if (inputs.current.file) {
-        if (!path_.empty()) sync_current_file(inputs.current);
+      if (inputs.current.size > 0 && (path_.empty() || sync_current_file(inputs.current))) {
         synced_version_ = inputs.version;
       }
       if (inputs.is_sync_requested && !inputs.is_stopping) handle_sync_();
-      if (inputs.next.file && !path_.empty()) extend_copy(next_copy_, inputs.next);
+      if (inputs.next.size > 0 && !path_.empty()) extend_copy(next_copy_, inputs.next);
     });
     if (!result) {
       // After a failed sync, the kernel may have dropped the unwritten pages. So the next attempt writes a new file.
       current_copy_.reset();
       deadline = Clock::now() + kSyncTimeout;
     }
-    if (!result || inputs.is_stopping || (next_copy_ && inputs.current.file && !inputs.next.file)) {
+    if (!result || inputs.is_stopping || (next_copy_ && inputs.current.size > 0 && inputs.next.size == 0)) {
       next_copy_.reset();
       if (!path_.empty()) unlink(temporary_path_.c_str());
     }
@@ -91,34 +103,32 @@ JournalCopier::Inputs JournalCopier::wait_for_inputs(TimePoint deadline, bool ac
                               [&] { return inputs_.is_stopping || (accepts_request && inputs_.is_sync_requested); });
   sync_start_time_ = Clock::now();
   Inputs inputs = inputs_;
-  inputs_.released_files.clear();
   inputs_.is_sync_requested = false;
   return inputs;
 }
 
-void JournalCopier::sync_current_file(const Source& source) {
-  if (current_copy_ && current_copy_->source.file == source.file) return extend_copy(current_copy_, source);
-  extend_copy(next_copy_, source);
+bool JournalCopier::sync_current_file(const Source& source) {
+  if (current_copy_ && current_copy_->source.has_same_file(source)) return extend_copy(current_copy_, source);
+  if (!extend_copy(next_copy_, source)) return false;
   check_system_call(rename(temporary_path_.c_str(), path_.c_str()), "rename " + temporary_path_);
   sync_parent_directory(path_);
   current_copy_.emplace(std::move(*next_copy_));
   next_copy_.reset();
+  return true;
 }
 
-void JournalCopier::extend_copy(std::optional<Copy>& copy, const Source& source) {
-  if (!copy || copy->source.file != source.file) {
+bool JournalCopier::extend_copy(std::optional<Copy>& copy, const Source& source) {
+  if (!copy || !copy->source.has_same_file(source)) {
     copy.emplace(Copy{{source.file}, open_file(temporary_path_, O_WRONLY | O_CREAT | O_TRUNC)});
   }
-  if (copy->source.size >= source.size) return;
-  for (auto offset = static_cast<off_t>(copy->source.size); std::cmp_less(offset, source.size);) {
-    const ssize_t size = sendfile(copy->target.get(), source.file->get(), &offset, source.size - offset);
-    if (check_system_call(static_cast<int>(size), "write " + path_) == 0) {
-      throw std::runtime_error(
-          fmt::format("cannot write {}: the runtime file has {} bytes, expected {}", path_, offset, source.size));
-    }
+  if (copy->source.size >= source.size) return true;
+  for (std::uint64_t offset = copy->source.size; offset < source.size; offset += buffer_.size()) {
+    if (!read_source(source, offset, buffer_)) return false;
+    write_bytes(copy->target, path_, offset, buffer_);
   }
   check_system_call(fdatasync(copy->target.get()), "sync " + path_);
   copy->source.size = source.size;
+  return true;
 }
 
 void JournalCopier::report_result(const Result<>& result) {

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <optional>
 #include <thread>
-#include <vector>
 
+#include "net/event_loop.hpp"
 #include "witness/file_io.hpp"
 
 namespace pomona::witness {
@@ -20,8 +20,14 @@ class JournalCopier {
 
   // The final bytes of a runtime file.
   struct Source {
-    std::shared_ptr<const port::Descriptor> file;
+    // The thread owns no file while it waits for the disk, so that a hung disk keeps no replaced file in memory.
+    std::weak_ptr<const port::Descriptor> file;
+    // 0 if there is no file.
     std::uint64_t size = 0;
+
+    bool has_same_file(const Source& other) const {
+      return !file.owner_before(other.file) && !other.file.owner_before(file);
+    }
   };
 
   // With an empty `path`, it copies nothing and every version counts as synced. `handle_sync` is called on the thread,
@@ -34,7 +40,7 @@ class JournalCopier {
   void set_current_source(Source source, std::uint64_t version);
   // The next file is copied while it grows, so that its rename delays no sync.
   void set_next_source(Source source);
-  // Closes `file` on the thread, because freeing a large file takes milliseconds.
+  // Closes `file` on a further thread, because freeing a large file takes milliseconds.
   void release_file(std::shared_ptr<const port::Descriptor> file);
   void request_sync();
   std::uint64_t get_synced_version() const { return synced_version_; }
@@ -45,7 +51,6 @@ class JournalCopier {
     Source current;
     Source next;
     std::uint64_t version = 0;
-    std::vector<std::shared_ptr<const port::Descriptor>> released_files;
     bool is_sync_requested = false;
     bool is_stopping = false;
   };
@@ -58,9 +63,10 @@ class JournalCopier {
 
   void run_thread();
   Inputs wait_for_inputs(TimePoint deadline, bool accepts_request);
-  void sync_current_file(const Source& source);
+  // These two return false if the file of `source` was closed before they had read it.
+  bool sync_current_file(const Source& source);
   // Creates `copy` under the temporary name, unless it is of the file of `source` already. Syncs what it appends.
-  void extend_copy(std::optional<Copy>& copy, const Source& source);
+  bool extend_copy(std::optional<Copy>& copy, const Source& source);
   void report_result(const Result<>& result);
 
   const std::string path_;
@@ -79,7 +85,11 @@ class JournalCopier {
   // The files path_ and temporary_path_, for the thread only.
   std::optional<Copy> current_copy_;
   std::optional<Copy> next_copy_;
+  std::string buffer_;
   std::jthread thread_;
+
+  net::EventLoop closer_loop_;
+  std::jthread closer_thread_ = closer_loop_.start_thread("journal-closer");
 };
 
 }  // namespace pomona::witness

@@ -171,5 +171,27 @@ TEST_F(JournalFilesTest, HungDiskDelaysOnlyTheCopyAndIsReported) {
   EXPECT_TRUE(wait_until([&] { return is_synced(); }));
 }
 
+TEST_F(JournalFilesTest, HungDiskKeepsNoReplacedRuntimeFileOpen) {
+  const std::filesystem::path temporary_path = state.get_path() / (std::string(kCopyName) + ".next");
+  ASSERT_EQ(mkfifo(temporary_path.c_str(), 0600), 0);
+  restart_process();
+  EXPECT_TRUE(wait_until([&] { return !files->get_sync_error().empty(); }));
+  while (get_status().compaction_count < 5) {
+    voter->append_value(std::string(100, 'a'));
+    voter->commit_log();
+    voter->finish_compaction();
+  }
+  const auto is_replaced_file = [&](const std::filesystem::directory_entry& entry) {
+    std::error_code error;
+    const std::string path = read_symlink(entry, error);
+    return path.starts_with(runtime.get_path().string()) && path.ends_with(" (deleted)");
+  };
+  EXPECT_TRUE(wait_until(
+      [&] { return std::ranges::none_of(std::filesystem::directory_iterator("/proc/self/fd"), is_replaced_file); }));
+  const port::Descriptor reader = open_file(temporary_path, O_RDONLY | O_NONBLOCK);
+  ASSERT_TRUE(wait_until([&] { return is_synced(); }));
+  EXPECT_EQ(load_disk_copy(), voter->list_values());
+}
+
 }  // namespace
 }  // namespace pomona::witness
