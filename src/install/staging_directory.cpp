@@ -9,10 +9,10 @@ namespace pomona::install {
 namespace fs = std::filesystem;
 
 StagingDirectory::StagingDirectory(const fs::path& directory)
-    : lock_(witness::open_locked_file(directory, O_RDONLY | O_DIRECTORY)), path_(fs::absolute(directory) / ".staging") {
-  // A process that was killed may have left it.
-  fs::remove_all(path_);
-  port::check_system_call(mkdir(path_.c_str(), 0700), "create " + path_.string());
+    : lock_(witness::open_locked_file(directory, O_RDONLY | O_DIRECTORY)) {
+  std::string path = fs::absolute(directory) / ".staging-XXXXXX";
+  port::check_system_call(mkdtemp(path.data()) != nullptr ? 0 : -1, "create " + path);
+  path_ = path;
   for (const fs::path& entry : fs::directory_iterator(path_.parent_path())) {
     if (entry != path_) fs::create_symlink(entry, path_ / entry.filename());
   }

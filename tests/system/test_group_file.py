@@ -140,6 +140,14 @@ def test_check_config_names_an_absent_address_and_virtual_addresses_beyond_the_p
     assert "only some of the addresses 198.51.100.250 to 198.51.101.9 are in 198.51.100.0/24" in errors
 
 
+def test_check_config_leaves_the_directory_as_it_was(directory: Path) -> None:
+    (directory / ".staging").mkdir()
+    (directory / ".staging/notes").write_text("text")
+    paths = sorted(directory.rglob("*"))
+    assert "on this host" in run_pomona("check-config", directory / "group.toml").stderr
+    assert sorted(directory.rglob("*")) == paths
+
+
 def test_join_refuses_the_file_of_another_group(directory: Path, tmp_path: Path) -> None:
     assert run_pomona(*INIT_ARGUMENTS, "--directory", tmp_path).returncode == 0
     check_refusal(directory, "belongs to another group", "join", tmp_path / "group.toml")
