@@ -102,6 +102,7 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kMarkUnconfirmed:
       return set_unconfirmed(LegSlot{command.mark_unconfirmed()}, true, observer);
     case proto::Command::kScheduleConfirmation:
+    case proto::Command::kRebuildFreeSlots:
       return;
     case proto::Command::kSetRevision:
       revision_ = command.set_revision();
@@ -109,8 +110,6 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kSetClockState:
       clock_offset_ = GroupTime(command.set_clock_state().offset_us());
       return;
-    case proto::Command::kRebuildFreeSlots:
-      return rebuild_free_slots();
     case proto::Command::kSkipFreeSlots:
       return slots_.skip_slots(command.skip_free_slots(), now);
     case proto::Command::kAddTombstone:
@@ -124,11 +123,10 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
       return put_engine(free_record, observer);
     }
     case proto::Command::kRestoreFirstUnusedSlot:
-      slots_.first_unused_slot = command.restore_first_unused_slot();
-      slots_.released_slots = {};
+      slots_ = {.slot_count = slots_.slot_count, .first_unused_slot = command.restore_first_unused_slot()};
       return;
     case proto::Command::kRestoreFreeSlots:
-      return slots_.released_slots.restore_values(command.restore_free_slots());
+      return restore_free_slots(command.restore_free_slots());
     case proto::Command::kRestoreTombstones:
       return tombstones_.restore_keys(command.restore_tombstones());
     case proto::Command::kSetClaim:
@@ -149,6 +147,9 @@ void RuleTable::apply_batch(const proto::CommandBatch& batch, TableObserver& obs
                             std::span<const CallDescription> parsed_calls) {
   constexpr int kGroupSize = 48;
   if (batch.group_time_us() != 0) entry_time_ = GroupTime(batch.group_time_us());
+  const TableConfig own_config = config_;
+  if (batch.port_quarantine_s() != 0) config_.port_quarantine = batch.port_quarantine_s() * 1s;
+  if (batch.tombstone_lifetime_s() != 0) config_.tombstone_lifetime = batch.tombstone_lifetime_s() * 1s;
   for (auto start = batch.commands().begin(); start != batch.commands().end();) {
     const std::ranges::subrange commands(start, std::ranges::next(start, kGroupSize, batch.commands().end()));
     start = commands.end();
@@ -175,6 +176,7 @@ void RuleTable::apply_batch(const proto::CommandBatch& batch, TableObserver& obs
       }
     }
   }
+  config_ = own_config;
 }
 
 void RuleTable::prefetch_command(const proto::Command& command, int depth) const {
@@ -254,7 +256,7 @@ void RuleTable::erase_rule(LegSlot first_slot, GroupTime now, TableObserver& obs
   observer.handle_rule_erasure(*rule);
   for (const Leg& leg : rule->legs) {
     for (const Endpoint endpoint : leg.list_held_endpoints()) observer.handle_endpoint_release(endpoint);
-    slots_.released_slots.push_value(leg.slot, now + config_.port_quarantine);
+    slots_.release_slot(leg.slot, now + config_.port_quarantine);
     rules_by_slot_[to_underlying(leg.slot)].reset();
   }
   --call_count_;
@@ -347,21 +349,10 @@ void RuleTable::finalize_rules(const proto::SlotList& first_slots, TableObserver
   }
 }
 
-void RuleTable::rebuild_free_slots() {
-  const TimedQueue<LegSlot> previous = std::exchange(slots_.released_slots, {});
-  std::vector<bool> is_queued(slots_.slot_count);
-  const auto queue_if_free = [&](LegSlot slot, GroupTime deadline) {
-    if (find_rule(slot) != nullptr || is_queued[to_underlying(slot)]) return;
-    is_queued[to_underlying(slot)] = true;
-    slots_.released_slots.push_value(slot, deadline);
-  };
-  for (std::size_t index = 0; index < previous.get_size(); ++index) {
-    queue_if_free(previous.get_value(index), previous.get_deadline(index));
+void RuleTable::restore_free_slots(const proto::TimedValues& slots) {
+  for (int index = 0; index < slots.values_size(); ++index) {
+    slots_.release_slot(static_cast<LegSlot>(slots.values(index)), std::chrono::seconds(slots.deadlines_s(index)));
   }
-  std::uint32_t end = slots_.slot_count;
-  while (end > slots_.first_unused_slot && rules_by_slot_[end - 1] == nullptr && !is_queued[end - 1]) --end;
-  for (; slots_.first_unused_slot < end; ++slots_.first_unused_slot)
-    queue_if_free(LegSlot{slots_.first_unused_slot}, {});
 }
 
 void RuleTable::add_tombstone(std::uint64_t key, GroupTime now) {

@@ -144,7 +144,7 @@ class RuleTable {
   void void_claims(TableObserver& observer);
   void mark_tentative(const proto::UndoRecord& undo);
   void finalize_rules(const proto::SlotList& first_slots, TableObserver& observer);
-  void rebuild_free_slots();
+  void restore_free_slots(const proto::TimedValues& slots);
   void add_tombstone(std::uint64_t key, GroupTime now);
   void put_engine(const proto::EngineRecord& record, TableObserver& observer);
 

@@ -45,12 +45,6 @@ class TimedQueue {
     }
   }
 
-  void restore_values(const proto::TimedValues& input) {
-    for (int index = 0; index < input.values_size(); ++index) {
-      push_value(static_cast<Value>(input.values(index)), std::chrono::seconds(input.deadlines_s(index)));
-    }
-  }
-
  private:
   static constexpr std::size_t kBlockSize = 4096;
 

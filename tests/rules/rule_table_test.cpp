@@ -48,8 +48,9 @@ proto::Command make_random_command(const RuleTable& table, GroupTime now, std::m
   const Rule* rule = table.find_rule(slot);
   proto::Command command;
   command.set_add_tombstone(random());
+  const bool has_free_pair = slots.find_free_slot(0, now) && slots.find_free_slot(1, now);
   if (rule == nullptr) {
-    if (!slots.find_free_slot(1, now)) return command;
+    if (!has_free_pair) return command;
     std::vector new_slots{*slots.find_free_slot(0, now), *slots.find_free_slot(1, now)};
     new_slots.resize(1 + random() % 2);
     return make_put_rule(std::to_string(now.count()), new_slots, 1 + random() % 60000);
@@ -66,8 +67,7 @@ proto::Command make_random_command(const RuleTable& table, GroupTime now, std::m
       command.mutable_set_pins()->add_pin_tokens(random() % 4);
       return command;
     case 3:
-      if (rule->legs.size() == 1 || rule->legs.size() == kMaxTotalLegCount || !slots.find_free_slot(1, now))
-        return command;
+      if (rule->legs.size() == 1 || rule->legs.size() == kMaxTotalLegCount || !has_free_pair) return command;
       encode_rule(*rule, *command.mutable_put_rule());
       for (const int index : {0, 1})
         command.mutable_put_rule()->add_legs()->set_slot(to_underlying(*slots.find_free_slot(index, now)));
@@ -148,6 +148,92 @@ TEST(RuleTable, TombstoneLastsForItsLifetime) {
   EXPECT_TRUE(table.has_tombstone(7, 32999ms));
   table.apply_command({}, 33s, observer);
   EXPECT_FALSE(table.has_tombstone(7, 33s));
+}
+
+TEST(RuleTable, EntryHasTheLifetimesOfItsActive) {
+  RuleTable table({.slot_count = 1, .port_quarantine = 1s, .tombstone_lifetime = 2s});
+  ReleaseRecorder observer;
+  proto::CommandBatch batch;
+  *batch.add_commands() = make_put_rule("a", {LegSlot{0}}, 10);
+  *batch.add_commands() = make_erase_rule(LegSlot{0});
+  batch.add_commands()->set_add_tombstone(7);
+  batch.set_port_quarantine_s(60);
+  batch.set_tombstone_lifetime_s(120);
+  table.apply_batch(batch, observer);
+  EXPECT_EQ(table.get_slots().find_free_slot(0, 59s), std::nullopt);
+  EXPECT_TRUE(table.has_tombstone(7, 119s));
+
+  proto::Command own_command;
+  own_command.set_add_tombstone(8);
+  table.apply_command(own_command, 0s, observer);
+  EXPECT_FALSE(table.has_tombstone(8, 2s));
+}
+
+void expect_exactly_the_unused_slots_are_free(const RuleTable& table) {
+  const SlotAllocator& slots = table.get_slots();
+  std::vector<LegSlot> free_slots;
+  std::vector<LegSlot> expected;
+  for (std::uint32_t index = 0; index < slots.slot_count; ++index) {
+    if (const auto slot = slots.find_free_slot(index, GroupTime::max())) free_slots.push_back(*slot);
+    if (table.find_rule(LegSlot{index}) == nullptr) expected.push_back(LegSlot{index});
+  }
+  std::ranges::sort(free_slots);
+  ASSERT_EQ(free_slots, expected);
+}
+
+std::string serialize_rules(const RuleTable& table) {
+  proto::CommandBatch batch;
+  for (std::uint32_t index = 0; index < table.get_slots().slot_count; ++index) {
+    if (const Rule* rule = table.find_rule(LegSlot{index}))
+      encode_rule(*rule, *batch.add_commands()->mutable_put_rule());
+  }
+  return batch.SerializeAsString();
+}
+
+// Each replica has changed its slot_count at another index of the log, and they take turns as the active.
+TEST(RuleTable, ReplayWithMoreSlotsKeepsTheRulesAndTheFreeSlots) {
+  constexpr TableConfig kSmallConfig{.slot_count = 64, .port_quarantine = 1s};
+  constexpr TableConfig kLargeConfig{.slot_count = 128, .port_quarantine = 1s};
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    ReleaseRecorder observer;
+    GroupTime now{};
+    const auto change_tables = [&](RuleTable& active, RuleTable& follower) {
+      proto::Command put_engine;
+      put_engine.mutable_put_engine()->set_incarnation(1);
+      for (int index = 0; index < 1000; ++index, now += 50ms) {
+        proto::Command command = index == 0 ? put_engine : make_random_command(active, now, random);
+        if (index > 0 && random() % 20 == 0 && active.get_slots().find_free_slot(1, now))
+          command.set_skip_free_slots(2);
+        for (RuleTable* table : {&active, &follower}) table->apply_command(command, now, observer);
+        ASSERT_NO_FATAL_FAILURE(expect_exactly_the_unused_slots_are_free(follower));
+      }
+      ASSERT_TRUE(serialize_rules(active) == serialize_rules(follower));
+    };
+    RuleTable previous(kSmallConfig);
+    RuleTable from_entries(kLargeConfig);
+    ASSERT_NO_FATAL_FAILURE(change_tables(previous, from_entries));
+    RuleTable from_snapshot(kLargeConfig);
+    ASSERT_TRUE(apply_chunk(serialize_table(previous), from_snapshot, observer));
+    ASSERT_NO_FATAL_FAILURE(change_tables(from_entries, from_snapshot));
+    ASSERT_NO_FATAL_FAILURE(change_tables(from_snapshot, from_entries));
+  }
+}
+
+TEST(RuleTable, SnapshotOfRelease03WithAUsedSlotAmongTheFreeOnesIsRepaired) {
+  RuleTable table({.slot_count = 3});
+  ReleaseRecorder observer;
+  proto::CommandBatch batch;
+  batch.add_commands()->set_restore_first_unused_slot(3);
+  proto::TimedValues& free_slots = *batch.add_commands()->mutable_restore_free_slots();
+  for (const int slot : {0, 1, 2, 0}) {
+    free_slots.add_values(slot);
+    free_slots.add_deadlines_s(0);
+  }
+  *batch.add_commands() = make_put_rule("a", {LegSlot{1}}, 10);
+  table.apply_batch(batch, observer);
+  expect_exactly_the_unused_slots_are_free(table);
 }
 
 TEST(Snapshot, HoldsTheStateAtItsStartWhileTheTableChanges) {

@@ -115,6 +115,8 @@ std::string ReplicatedTable::take_entry() {
   batch_.Clear();
   if (std::exchange(command_count_, 0) == 0) batch_.add_commands();
   batch_.set_group_time_us(time_.count());
+  batch_.set_port_quarantine_s(config_.port_quarantine.count());
+  batch_.set_tombstone_lifetime_s(config_.tombstone_lifetime.count());
   table_->set_entry_time(time_);
   batch_.AppendToString(&entry_);
   // The log retains a copy without spare capacity.
