@@ -3,11 +3,13 @@
 #include "common/cpu_time.hpp"
 #include "dataplane/load_meter.hpp"
 #include "net/poll_loop.hpp"
+#include "witness/journal_check.hpp"
 
 namespace pomona::relay {
 namespace {
 
 control::Config complete_config(control::Config config, replication::JournalStorage& storage) {
+  witness::check_journal(storage, config.virtual_endpoints);
   config.replication.journal_storage = &storage;
   config.replication.journal = replication::make_journal_config(config.virtual_endpoints);
   config.replication.read_wall_clock_offset = witness::read_wall_clock_offset;

@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 
+#include <bit>
+
 #include "config/reader.hpp"
 
 namespace pomona::witness {
@@ -34,6 +36,14 @@ struct stat get_file_status(const Descriptor& descriptor, const std::string& pat
 WallTime get_change_time(const Descriptor& descriptor, const std::string& path) {
   const timespec time = get_file_status(descriptor, path).st_ctim;
   return WallTime(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
+
+std::uint64_t get_file_identity(const Descriptor& descriptor, const std::string& path) {
+  // The birth time is 0 on a file system that has none.
+  struct statx status {};
+  check_system_call(statx(descriptor.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status), "stat " + path);
+  const std::uint64_t birth_time_ns = status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
+  return birth_time_ns ^ std::rotl(std::uint64_t{status.stx_ino}, 32);
 }
 
 void write_bytes(const Descriptor& descriptor, const std::string& path, std::uint64_t offset, std::string_view bytes) {

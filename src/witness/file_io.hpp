@@ -33,6 +33,9 @@ port::Descriptor open_file(const std::string& path, int flags);
 port::Descriptor open_locked_file(const std::string& path, int flags);
 struct stat get_file_status(const port::Descriptor& descriptor, const std::string& path);
 WallTime get_change_time(const port::Descriptor& descriptor, const std::string& path);
+// Differs between a file and any copy of it, and survives a rename and a reboot. It detects a copy that was made before
+// the deadline of kChangeDeadlineDelay, because renaming a directory changes none of its files' times.
+std::uint64_t get_file_identity(const port::Descriptor& descriptor, const std::string& path);
 void write_bytes(const port::Descriptor& descriptor, const std::string& path, std::uint64_t offset,
                  std::string_view bytes);
 // Makes the name of the file `path` survive a power loss.

@@ -1,10 +1,12 @@
 #include "witness/journal_files.hpp"
 
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/vfs.h>
+
+#include <iterator>
+#include <sstream>
 
 #include "net/logging.hpp"
 
@@ -56,10 +58,11 @@ JournalFiles::JournalFiles(const VoterDirectories& directories, GroupId group, f
 
 Result<std::string_view> JournalFiles::read_current_file() {
   return catch_file_error([&]() -> std::string_view {
-    auto& [path, descriptor] = get_file(File::current);
+    auto& [path, descriptor, identity] = get_file(File::current);
     if (!descriptor) {
       if (!stamp_ || !std::filesystem::exists(path)) return {};
       Descriptor opened = open_file(path, O_RDWR);
+      identity = get_file_identity(opened, path);
       check_stamp(opened);
       descriptor = std::make_shared<Descriptor>(std::move(opened));
     }
@@ -69,10 +72,16 @@ Result<std::string_view> JournalFiles::read_current_file() {
 
 void JournalFiles::check_stamp(const Descriptor& descriptor) {
   const std::string& path = get_file(File::current).path;
-  const std::string stamp(MappedFile(*stamp_, stamp_path_).get_bytes());
+  std::istringstream stamp(std::string(MappedFile(*stamp_, stamp_path_).get_bytes()));
+  std::string boot_id;
   std::int64_t deadline = 0;
-  if (!stamp.starts_with(boot_id_) || !absl::SimpleAtoi(stamp.substr(boot_id_.size()), &deadline)) {
+  if (!(stamp >> boot_id >> deadline) || boot_id != boot_id_) {
     throw std::runtime_error(fmt::format("{} is not from this boot", path));
+  }
+  // The stamp of release 0.3.0 has no identities.
+  const std::vector<std::uint64_t> identities(std::istream_iterator<std::uint64_t>(stamp), {});
+  if (!identities.empty() && std::ranges::count(identities, get_file(File::current).identity) == 0) {
+    throw std::runtime_error(fmt::format("{} is a copy of the journal", path));
   }
   if (get_change_time(descriptor, path).time_since_epoch().count() > deadline) {
     throw std::runtime_error(fmt::format("another program has changed {}", path));
@@ -83,7 +92,9 @@ void JournalFiles::extend_change_deadline() {
   const WallTime now = std::chrono::system_clock::now();
   if (!stamp_ || now + kChangeDeadlineDelay / 2 < change_deadline_) return;
   const WallTime deadline = now + kChangeDeadlineDelay;
-  write_bytes(*stamp_, stamp_path_, 0, fmt::format("{} {:20}\n", boot_id_, deadline.time_since_epoch().count()));
+  write_bytes(*stamp_, stamp_path_, 0,
+              fmt::format("{} {:20}\n{:20} {:20}\n", boot_id_, deadline.time_since_epoch().count(),
+                          get_file(File::current).identity, get_file(File::next).identity));
   change_deadline_ = deadline;
 }
 
@@ -97,16 +108,19 @@ Result<std::string_view> JournalFiles::read_disk_copy() {
 Result<> JournalFiles::create_next_file() {
   remove_file(File::next);
   return catch_file_error([&] {
-    auto& [path, descriptor] = get_file(File::next);
+    auto& [path, descriptor, identity] = get_file(File::next);
     descriptor = std::make_shared<Descriptor>(
         stamp_ ? open_file(path, O_RDWR | O_CREAT | O_EXCL)
                : Descriptor(check_system_call(memfd_create("journal", MFD_CLOEXEC), "create " + path)));
+    identity = get_file_identity(*descriptor, path);
+    // The stamp must name the file before it can become the current one.
+    change_deadline_ = {};
   });
 }
 
 Result<> JournalFiles::write_file(File file, std::uint64_t offset, std::string_view bytes) {
   return catch_file_error([&] {
-    const auto& [path, descriptor] = get_file(file);
+    const auto& [path, descriptor, identity] = get_file(file);
     extend_change_deadline();
     write_bytes(*descriptor, path, offset, bytes);
     // The preamble at offset 0 follows each append, and the disk copy does not need it.
@@ -121,6 +135,9 @@ Result<> JournalFiles::replace_current_file() {
     if (stamp_) check_system_call(rename(next.path.c_str(), current.path.c_str()), "rename " + next.path);
     close_file(File::current);
     current.descriptor.swap(next.descriptor);
+    current.identity = next.identity;
+    // A hard link may have kept the previous file.
+    change_deadline_ = {};
   });
 }
 

@@ -34,10 +34,11 @@ class JournalFiles final : public replication::JournalStorage {
   struct RuntimeFile {
     std::string path;
     std::shared_ptr<const port::Descriptor> descriptor;
+    std::uint64_t identity = 0;
   };
 
   RuntimeFile& get_file(File file) { return files_.at(to_underlying(file)); }
-  // Throws unless the stamp file shows that this boot's last process made the last change to `descriptor`.
+  // Throws unless the stamp file shows that this boot's last process wrote `descriptor`, and made its last change.
   void check_stamp(const port::Descriptor& descriptor);
   // Precedes each change of a runtime file.
   void extend_change_deadline();
@@ -45,7 +46,8 @@ class JournalFiles final : public replication::JournalStorage {
 
   const std::string copy_path_;
   const std::string boot_id_;
-  // Holds the lock, the boot's identifier and change_deadline_. Absent without a directory.
+  // Holds the lock, the boot's identifier, change_deadline_ and the identities of both runtime files. Absent without a
+  // directory.
   std::string stamp_path_;
   std::optional<port::Descriptor> stamp_;
   WallTime change_deadline_;

@@ -2,6 +2,7 @@
 
 #include "common/thread_priority.hpp"
 #include "net/poll_loop.hpp"
+#include "witness/journal_check.hpp"
 #include "witness/log_transport.hpp"
 
 namespace pomona::witness {
@@ -58,8 +59,12 @@ TimePoint LogServer::run_iteration() {
 
 void LogServer::open_journal(Group& group, TimePoint now) {
   const failover::FollowOrder& order = group.order;
-  const Result<> result = catch_file_error([&] { group.files.emplace(directories_, order.group, order.voter, [] {}); });
+  const Result<> result = catch_file_error([&] {
+    group.files.emplace(directories_, order.group, order.voter, [] {});
+    check_journal(*group.files, order.virtual_endpoints);
+  });
   if (result) return follower_.add_group(order, &*group.files);
+  group.files.reset();
   if (std::exchange(group.retry_time, now + kRetryInterval) != TimePoint{}) return;
   spdlog::error("event=journal_write_failed group={} reason={:?}", to_underlying(order.group), result.error());
 }

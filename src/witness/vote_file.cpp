@@ -19,13 +19,21 @@ using port::Descriptor;
 struct Page {
   boost::endian::little_uint64_t tag = 0;
   boost::endian::little_uint64_t size = 0;
-  std::array<char, 4080> content{};
+  std::array<char, 4072> content{};
+  // Of the file that the page was written to. It is 0 in the pages of release 0.3.0.
+  boost::endian::little_uint64_t file_identity = 0;
 };
 
 // Precedes the vote in Page::content. See kChangeDeadlineDelay.
 using ChangeDeadline = boost::endian::little_int64_t;
 
 KeyedHash make_page_hash(std::string_view key = "vote file") { return {key, "voter state"}; }
+
+bool is_copy(const Descriptor& descriptor, const std::string& path) {
+  Page page;
+  return pread(descriptor.get(), &page, sizeof(page), 0) == sizeof(page) && page.file_identity != 0 &&
+         page.file_identity != get_file_identity(descriptor, path);
+}
 
 std::optional<std::string> read_page(const Descriptor& descriptor, const KeyedHash& hash) {
   Page page;
@@ -36,6 +44,7 @@ std::optional<std::string> read_page(const Descriptor& descriptor, const KeyedHa
 
 void write_page(const Descriptor& descriptor, const std::string& path, const std::string& content) {
   Page page{make_page_hash().compute_tag(to_bytes(content)), content.size()};
+  page.file_identity = get_file_identity(descriptor, path);
   check_invariant(content.copy(page.content.data(), page.content.size()) == content.size(), "a vote fits in a page");
   write_bytes(descriptor, path, 0, {reinterpret_cast<const char*>(&page), sizeof(page)});
 }
@@ -58,11 +67,17 @@ VoteFile::VoteFile(const VoterDirectories& directories, GroupId group, failover:
 }
 
 Vote VoteFile::load_vote() const {
-  if (legacy_descriptor_) {
-    // Release 0.2.0 does not sync, so its vote counts only in the boot that wrote it.
-    const std::optional<std::string> content = read_page(*legacy_descriptor_, make_page_hash(read_boot_id()));
-    return content ? get_value_or_throw(failover::decode_vote(*content), legacy_path_.string()) : Vote{};
-  }
+  Vote stored_vote = load_stored_vote();
+  if (!legacy_descriptor_) return stored_vote;
+  // Release 0.2.0 does not sync, so its vote counts only in the boot that wrote it.
+  const std::optional<std::string> content = read_page(*legacy_descriptor_, make_page_hash(read_boot_id()));
+  Vote vote = content ? get_value_or_throw(failover::decode_vote(*content), legacy_path_.string()) : Vote{};
+  // import_view writes only to the file in the state directory.
+  vote.min_epoch = std::max(vote.min_epoch, stored_vote.min_epoch);
+  return vote;
+}
+
+Vote VoteFile::load_stored_vote() const {
   if (!descriptor_) return {};
   if (get_file_status(*descriptor_, path_).st_size == 0) return {};
   const auto report_discarded_vote = [&](std::string_view reason) {
@@ -75,8 +90,10 @@ Vote VoteFile::load_vote() const {
     return {};
   }
   Vote vote = get_value_or_throw(failover::decode_vote(content->substr(sizeof(deadline))), path_.string());
-  if (get_change_time(*descriptor_, path_).time_since_epoch().count() <= deadline) return vote;
-  report_discarded_vote("another program has changed the file, so it may hold an old vote");
+  if (get_change_time(*descriptor_, path_).time_since_epoch().count() <= deadline && !is_copy(*descriptor_, path_)) {
+    return vote;
+  }
+  report_discarded_vote("another program has changed or copied the file, so it may hold an old vote");
   return discard_vote(vote);
 }
 

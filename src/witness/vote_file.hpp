@@ -21,6 +21,9 @@ class VoteFile {
   void store_vote(const failover::Vote& vote);
 
  private:
+  // Ignores the file of release 0.2.0.
+  failover::Vote load_stored_vote() const;
+
   std::filesystem::path path_;
   std::optional<port::Descriptor> descriptor_;
   bool is_directory_synced_ = false;

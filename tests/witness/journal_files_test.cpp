@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include <semaphore>
 
 #include "config/reader.hpp"
 #include "tests/replication/journaled_list.hpp"
 #include "tests/support/temporary_directory.hpp"
+#include "witness/journal_check.hpp"
 
 namespace pomona::witness {
 namespace {
@@ -134,6 +136,47 @@ TEST_F(JournalFilesTest, RestoredRuntimeFilesAreNotTakenForTheJournal) {
   EXPECT_THAT(restart_process(), ElementsAre("a"));
   EXPECT_NE(get_status().id, id);
   EXPECT_THAT(get_status().load_error, HasSubstr("another program has changed"));
+}
+
+TEST_F(JournalFilesTest, BackupOfABusyJournalThatIsMovedIntoPlaceIsNotTakenForTheJournal) {
+  using std::filesystem::copy_options;
+  for (const copy_options options : {copy_options::none, copy_options::create_hard_links}) {
+    const test::TemporaryDirectory backup;
+    restart_process();
+    const Incarnation id = get_status().id;
+    voter->append_value("a");
+    copy(directories.runtime, backup.get_path(), options | copy_options::recursive);
+    for (const auto count = get_status().compaction_count; get_status().compaction_count == count;) {
+      voter->append_value("b");
+      voter->commit_log();
+      voter->run_compaction_step();
+    }
+    voter->append_value("c");
+    const std::vector<std::string> expected = voter->list_values();
+    stop_process();
+    remove_all(directories.runtime);
+    std::filesystem::rename(backup.get_path(), directories.runtime);
+    EXPECT_EQ(restart_process(), expected);
+    EXPECT_NE(get_status().id, id);
+  }
+}
+
+TEST_F(JournalFilesTest, StampOfRelease03KeepsTheJournal) {
+  restart_process();
+  const Incarnation id = get_status().id;
+  stop_process();
+  runtime.write_file(kStampName, fmt::format("{} {:20}\n", read_boot_id(), INT64_MAX));
+  restart_process();
+  EXPECT_EQ(get_status().id, id);
+}
+
+TEST_F(JournalFilesTest, DiskCopyThatOpensButCannotBeReadIsNotTakenForLost) {
+  // No address space can map a file of this size.
+  const port::Descriptor file(memfd_create("copy", MFD_CLOEXEC));
+  ASSERT_EQ(ftruncate(file.get(), off_t{1} << 60), 0);
+  std::filesystem::create_symlink(fmt::format("/proc/self/fd/{}", file.get()), state.get_path() / kCopyName);
+  files.emplace(directories, GroupId{0}, kVoter, [] {});
+  EXPECT_THAT([&] { check_journal(*files, {}); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr(kCopyName)));
 }
 
 TEST_F(JournalFilesTest, RuntimeFileOfAnEarlierBootIsNotTakenForTheJournal) {

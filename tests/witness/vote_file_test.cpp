@@ -91,6 +91,13 @@ TEST_F(VoteFileTest, RestoredFileKeepsOnlyItsEpoch) {
   EXPECT_EQ(open_file().load_vote(), Vote{.min_epoch = Epoch{9}});
 }
 
+TEST_F(VoteFileTest, CopyFromJustAfterAWriteKeepsOnlyItsEpoch) {
+  const test::TemporaryDirectory backup;
+  open_file().store_vote(vote);
+  backup.write_file(kFileName, read_content());
+  EXPECT_EQ(VoteFile({backup.get_path()}, GroupId{0}, kVoter).load_vote(), Vote{.min_epoch = Epoch{9}});
+}
+
 TEST_F(VoteFileTest, WriteThatDoesNotFitIsAnError) {
   const auto write_with_size_limit = [&] {
     const rlimit limit{100, 100};
@@ -156,6 +163,12 @@ TEST_F(VoteFileTest, ImportOnlyRaisesTheEpochAndKeepsTheVote) {
   Vote expected = vote;
   expected.min_epoch = Epoch{264};
   EXPECT_EQ(open_file().load_vote(), expected);
+}
+
+TEST_F(VoteFileTest, ImportedEpochCountsBesideTheFileOfRelease02) {
+  runtime.write_file(kLegacyFileName, sign_page(load_sample("release-0.2.vote"), read_boot_id()));
+  ASSERT_EQ(import_value(kVersion2Value), Epoch{264});
+  EXPECT_EQ(open_file().load_vote().min_epoch, Epoch{264});
 }
 
 TEST_F(VoteFileTest, ImportErrorNamesTheCause) {

@@ -37,14 +37,27 @@ def test_address_count_changes_only_once_all_relays_agree():
         assert poll_until(lambda: cluster.count_existing_calls(call_ids) == len(call_ids), 5)
 
 
-def test_change_of_first_port_ends_the_calls_instead_of_moving_them():
-    with Scenario(relay_config={"virtual_endpoints": "first_port = 16384"}) as cluster:
-        call_ids = cluster.create_calls("call", 20000, 5)
+def test_change_of_first_port_is_refused_until_the_calls_have_ended():
+    def restart_relays(previous_port, port):
         for index in range(3):
-            cluster.replace_configuration_text(index, "first_port = 16384", "first_port = 8192")
+            cluster.replace_configuration_text(index, f"first_port = {previous_port}", f"first_port = {port}")
             cluster.kill_relay(index)
         for index in range(3):
             cluster.start_service("relay", index)
+
+    with Scenario(relay_config={"virtual_endpoints": "first_port = 16384"}) as cluster:
+        call_ids = cluster.create_calls("call", 20000, 5)
+        restart_relays(16384, 8192)
+        for index in range(3):
+            assert cluster.processes[f"relay-{index}"].wait(10) != 0
+            assert "the journal has 5 calls" in (cluster.directory / f"logs/relay-{index}.log").read_text()
+        restart_relays(8192, 16384)
         assert poll_until(cluster.is_complete, 15), cluster.describe_roles()
-        assert cluster.count_existing_calls(call_ids) == 0
+        assert cluster.count_existing_calls(call_ids) == len(call_ids)
+
+        for call_id in call_ids:
+            exit_status, output = cluster.run_ctl(range(3), f"calls delete {call_id}")
+            assert exit_status == 0, output
+        restart_relays(16384, 8192)
+        assert poll_until(cluster.is_complete, 15), cluster.describe_roles()
         cluster.create_calls("later", 30000, 1)

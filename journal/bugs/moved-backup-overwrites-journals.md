@@ -1,0 +1,18 @@
+# One host's restored backup overwrote four good journals
+
+**Found by** independent testers of the core and of the operator's tools. A relay's directories were copied with `cp -a` under load, and later put back with `mv`. That relay
+was elected with its old log, and 184 of 206 calls were lost.
+
+**Cause.** A restored file was recognized by its change time alone. The stamp's deadline is up to 50 ms ahead, so a copy of a busy journal is within the
+deadline of the stamp that is copied with it. Renaming a directory changes no file's time. The vote file had the same gap, for 50 ms after each write.
+
+**Fix.** The stamp names the current and the next journal by inode number and birth time, and the vote's page names its own file. A copy has other values.
+
+**Rejected.** The identity of the stamp itself: a backup made of hard links shares the stamp, and keeps a journal that a compaction has replaced. Comparing the birth time with the
+deadline, which needs no stored value: file times advance once per timer tick, so a copy within 4 ms of a write would pass. The device number: it can change at a reboot, and would then
+discard every vote.
+
+**Formats.** The stamp has a second line, and the last 8 bytes of the vote's page are no longer 0. Files without them are accepted, so a backup that was taken under
+release 0.3.0 is still recognized only by its time. Release 0.3.0 reads the new vote, and answers the new stamp by loading its disk copy.
+
+**Tests.** `JournalFilesTest.BackupOfABusyJournalThatIsMovedIntoPlaceIsNotTakenForTheJournal` and `VoteFileTest.CopyFromJustAfterAWriteKeepsOnlyItsEpoch`.
