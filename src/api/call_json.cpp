@@ -135,9 +135,9 @@ void read_leg(const Field& object, bool is_new, proto::Leg& leg) {
                      "block_dtmf", "block_media", "playback", "digits", "opaque", "label"});
   read_transport(object, is_new, leg);
   const bool lacks_formats = !leg.has_codec();
-  if (lacks_formats) {
+  if (leg.ptime_ms() == 0) {
     leg.set_ptime_ms(sdp::kDefaultPtimeMs);
-    leg.set_dtmf_payload_type(sdp::kDefaultDtmfPayloadType);
+    if (lacks_formats) leg.set_dtmf_payload_type(sdp::kDefaultDtmfPayloadType);
   }
   if (const auto field = object.find_member("codec", lacks_formats && !is_opaque(leg))) {
     proto::Codec codec = sdp::to_proto(read_codec(*field));
@@ -249,6 +249,7 @@ Result<proto::Call> patch_call(proto::Call call, std::string_view body, std::opt
   std::string error;
   read_call(Field(*document, error), request_id, call);
   if (!error.empty()) return tl::make_unexpected(std::move(error));
+  remove_mismatched_candidates(call);
   return validate_call(call).map([&] { return std::move(call); });
 }
 

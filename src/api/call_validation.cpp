@@ -7,10 +7,24 @@
 #include "api/media_commands.hpp"
 #include "common/call_legs.hpp"
 #include "common/payload_formats.hpp"
+#include "rules/call_description.hpp"
 #include "sdp/proto_conversion.hpp"
 
 namespace pomona::api {
 namespace {
+
+// The data plane divides by the clock rate and the ptime, and the negotiation of a later SDP starts from these formats.
+Result<> validate_audio(const proto::Leg& leg, int index) {
+  if (!leg.has_codec() || !is_voice_codec(leg.codec()) || leg.codec().clock_rate() == 0)
+    return make_error("legs[{}].codec: a leg that is not opaque requires a voice codec", index);
+  if (leg.ptime_ms() < sdp::kMinPtimeMs || leg.ptime_ms() > sdp::kMaxPtimeMs) {
+    return make_error("legs[{}].ptime_ms: {} is not from {} to {}", index, leg.ptime_ms(), sdp::kMinPtimeMs,
+                      sdp::kMaxPtimeMs);
+  }
+  if (!leg.sent_codecs().empty() && std::ranges::none_of(leg.sent_codecs(), is_voice_codec))
+    return make_error("legs[{}].sent_codecs: the list has no voice codec", index);
+  return {};
+}
 
 Result<> validate_leg(const proto::Leg& leg, int index) {
   if (leg.remote().port() == UINT16_MAX && !leg.rtcp_mux() && !leg.has_remote_rtcp()) {
@@ -105,6 +119,15 @@ std::string_view find_payload_service(const proto::Call& call) {
   return blocks_digits ? "blocking DTMF" : "";
 }
 
+void remove_mismatched_candidates(proto::Call& call) {
+  for (int index = 0; index < call.candidate_legs_size(); ++index) {
+    const proto::Leg& candidate = call.candidate_legs(index);
+    if (candidate.has_remote() && !rules::is_offered_endpoint(candidate) &&
+        candidate.opaque().media_type() != get_leg(call, index).opaque().media_type())
+      return call.clear_candidate_legs();
+  }
+}
+
 Result<> validate_call(const proto::Call& call) {
   if (auto result = validate_service(call.service(), call.legs_size()); !result) return result;
   for (int index = 0; index < get_leg_count(call); ++index) {
@@ -112,6 +135,10 @@ Result<> validate_call(const proto::Call& call) {
     if (auto result = validate_leg(leg, index); !result) return result;
     if (auto result = is_opaque(leg) ? validate_opaque_leg(call, index) : Result<>(); !result) return result;
     if (auto result = validate_distinct_remote(call, index); !result) return result;
+  }
+  for (int index = 0; const proto::Leg& leg : call.legs()) {
+    if (auto result = is_opaque(leg) ? Result<>() : validate_audio(leg, index); !result) return result;
+    ++index;
   }
   return validate_controls(call);
 }

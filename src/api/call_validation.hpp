@@ -19,7 +19,10 @@ Result<> validate_remote(Endpoint remote);
 // Names a service of `call` that must read all of its audio, or returns an empty string.
 std::string_view find_payload_service(const proto::Call& call);
 
-// Checks the constraints between the fields of `call`.
+// Media can swap one leg with its candidate, which must not leave a pair with an opaque and a plain leg.
+void remove_mismatched_candidates(proto::Call& call);
+
+// Checks all that the relays and the engines assume about `call`. Each front end calls it before it writes a call.
 Result<> validate_call(const proto::Call& call);
 
 }  // namespace pomona::api

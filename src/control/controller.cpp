@@ -418,6 +418,7 @@ void Controller::append_transaction(TimePoint now) {
   if (!executor_) {
     release_dataplane_commands(transaction);
     report_ended_calls(transaction, /*is_on_active=*/false);
+    for (PendingEvent& pending : transaction.events) report_event(std::move(pending.event));
     transaction = {};
     return;
   }

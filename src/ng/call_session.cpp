@@ -235,6 +235,7 @@ Result<proto::Call> CallSession::build_call(const Options& options) && {
   for (int index = 0; index < call_.legs_size(); ++index) {
     set_offered_endpoint(call_, index, dialog.is_connected() ? find_pending_offer(dialog, index) : nullptr);
   }
+  api::remove_mismatched_candidates(call_);
   call_.set_liveness(get_liveness(options.is_tentative));
   state_.set_last_signal_time_ms(age_ / 1ms);
   while (state_.dialogs_size() > kMaxDialogCount || state_.ByteSizeLong() > kMaxStateSize) {

@@ -13,7 +13,7 @@ Result<Agreement> negotiate_with_legs(DialogMatch sender, sdp::Description& answ
                                       const OpaqueRestrictions& restrictions) {
   if (!is_answered(*sender.dialog)) return make_error("sdp: the dialog has no offer that it could answer");
   const auto& legs = sender.dialog->legs();
-  return select_repeated_streams(answer, legs, restrictions).map([&] {
+  return select_repeated_streams(answer, legs, restrictions).and_then([&] {
     return negotiate_repeated_answer({legs[1 - sender.from_index], legs[sender.from_index]}, answer.audio, options);
   });
 }

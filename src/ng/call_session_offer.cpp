@@ -9,7 +9,8 @@ namespace {
 
 std::optional<CurrentLegs> find_current_legs(const SipEvent& event) {
   const auto [dialog, sender_index] = event.sender;
-  if (!event.is_in_dialog || !is_answered(*dialog) || !dialog->legs(0).has_codec()) return std::nullopt;
+  if (!event.is_in_dialog || !is_answered(*dialog) || !dialog->legs(0).has_codec() || !dialog->legs(1).has_codec())
+    return std::nullopt;
   return CurrentLegs{dialog->legs(sender_index), dialog->legs(1 - sender_index)};
 }
 

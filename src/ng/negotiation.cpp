@@ -74,16 +74,24 @@ Codecs select_answered_codecs(const PayloadFormats& forwarded, const Codecs& ans
 
 LegFormats select_answerer_formats(const PayloadFormats& forwarded, const PayloadFormats& answered) {
   LegFormats formats{.received = answered};
+  const auto is_offered = [&](const PayloadFormat& format) {
+    return find_accepted_format(forwarded, format) != nullptr;
+  };
+  const bool has_offered_codec = std::ranges::any_of(
+      answered, [&](const PayloadFormat& format) { return is_audio_codec(format) && is_offered(format); });
+  // An answerer without an offered codec sends its own, even under a payload type that the offer gave another format.
+  for (const PayloadFormat& format : answered) {
+    if (!has_offered_codec && is_voice_codec(format) && !is_offered(format)) formats.sent.add_format(format);
+  }
   for (const PayloadFormat& format : answered) {
     if (const PayloadFormat* offered = find_accepted_format(forwarded, format)) {
       formats.sent.add_format(apply_layout(*offered, format));
     }
   }
   // Contrary to RFC 3264, section 6.1, many devices send with their own payload types.
-  const bool has_offered_codec = formats.sent.find_format(is_audio_codec) != nullptr;
   for (const PayloadFormat& format : answered) {
     // An engine would prepare to transcode a codec that was not offered.
-    if (has_offered_codec && is_voice_codec(format) && find_accepted_format(forwarded, format) == nullptr) continue;
+    if (is_voice_codec(format) && !is_offered(format)) continue;
     if (std::ranges::distance(formats.sent) < sdp::kMaxCodecCount) formats.sent.add_format(format);
   }
   return formats;
@@ -160,7 +168,7 @@ bool is_symmetric(const LegFormats& formats) {
   });
 }
 
-// Returns the leg toward the sender of `media`.
+// Returns the leg toward the sender of `media`. `formats.received` has a voice codec.
 proto::Leg make_leg(const proto::Media& media, const LegFormats& formats, bool rtcp_mux) {
   proto::Leg leg = sdp::make_leg(media, rtcp_mux);
   const PayloadFormat* codec = formats.received.find_format(is_voice_codec);
@@ -273,11 +281,15 @@ Agreement negotiate_answer(const proto::Offer& offer, const proto::Media& answer
   return agreement;
 }
 
-Agreement negotiate_repeated_answer(const CurrentLegs& legs, const proto::Media& answer, const Options& options) {
-  if (sdp::is_disabled(answer)) return {};
+Result<Agreement> negotiate_repeated_answer(const CurrentLegs& legs, const proto::Media& answer,
+                                            const Options& options) {
+  if (sdp::is_disabled(answer)) return Agreement{};
   proto::Offer offer;
   proto::Media& offered = *offer.mutable_media();
   *offered.mutable_codecs() = sdp::to_proto(PayloadFormats(legs.offerer, LegDirection::from_sbc));
+  // Release 0.3.0 has stored such legs.
+  if (std::ranges::none_of(offered.codecs(), is_voice_codec))
+    return make_error("sdp: the other party's leg has no voice codec in sent_codecs");
   offered.set_rtcp_mux(legs.offerer.rtcp_mux());
   // Any address but 0.0.0.0, which would restrict the direction.
   offered.mutable_endpoint()->set_address(1);

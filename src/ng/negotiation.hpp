@@ -38,6 +38,7 @@ struct Agreement {
 Agreement negotiate_answer(const proto::Offer& offer, const proto::Media& answer, const Options& options);
 
 // Handles an `answer` whose offer is no longer stored. The forwarded answer agrees with the offerer's present leg.
-Agreement negotiate_repeated_answer(const CurrentLegs& legs, const proto::Media& answer, const Options& options);
+Result<Agreement> negotiate_repeated_answer(const CurrentLegs& legs, const proto::Media& answer,
+                                            const Options& options);
 
 }  // namespace pomona::ng

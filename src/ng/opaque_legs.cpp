@@ -21,6 +21,8 @@ void keep_formats(const proto::Leg& previous, proto::Leg& leg) {
   *leg.mutable_other_codecs() = previous.other_codecs();
   *leg.mutable_sent_codecs() = previous.sent_codecs();
   leg.set_dtmf_payload_type(previous.dtmf_payload_type());
+  leg.set_ptime_ms(previous.ptime_ms());
+  leg.set_sent_ptime_ms(previous.sent_ptime_ms());
 }
 
 void replace_opaque_leg(proto::Leg& leg, const proto::Media& stream, const proto::Media& media, bool rtcp_mux) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "api/call_validation.hpp"
 #include "tests/api/server_config.hpp"
 
 namespace pomona::api {
@@ -107,6 +108,8 @@ TEST(CallJson, ErrorsNameFieldAndValue) {
       {make_body(R"("other_codecs": [{"name": "PCMU"}])"), "legs[0].other_codecs: payload type 0 is used twice"},
       {make_body(R"("sent_codecs": [{"name": "EVS"}])"), "legs[0].sent_codecs[0].payload_type: required"},
       {make_body(R"("sent_codecs": [{"name": "opus/48000"}])"), "is not an encoding name"},
+      {make_body(R"("sent_codecs": [{"name": "CN", "payload_type": 13, "clock_rate": 8000}])"),
+       "legs[0].sent_codecs: the list has no voice codec"},
       {make_body(R"("rtcp_mux": "yes")"), R"(legs[0].rtcp_mux: "yes" is not true or false)"},
       {make_body("", R"("cost": 0)"), "cost: 0 is not"},
       {make_body("", R"("cost": -1)"), "cost: -1 is not"},
@@ -131,6 +134,34 @@ TEST(CallJson, PatchChangesOnlyNamedFields) {
   call.mutable_service()->set_record(true);
   EXPECT_EQ(patched.DebugString(), call.DebugString());
   EXPECT_THAT(patch_call(call, R"({"legs": [{}, {}]})").error(), HasSubstr("legs: [{},{}] is not"));
+}
+
+TEST(CallJson, PlainLegRequiresACodecAndAPtime) {
+  proto::Call call = parse_call("a", make_body("")).value();
+  call.mutable_legs(0)->clear_ptime_ms();
+  EXPECT_THAT(validate_call(call).error(), HasSubstr("legs[0].ptime_ms: 0 is not"));
+  EXPECT_EQ(patch_call(call, R"({"legs": [{}]})").value().legs(0).ptime_ms(), 20);
+  call.mutable_legs(0)->clear_codec();
+  EXPECT_THAT(validate_call(call).error(), HasSubstr("legs[0].codec: "));
+}
+
+TEST(CallJson, PatchKeepsThePtimeOfAnOpaqueLeg) {
+  const proto::Call call = parse_call("a", R"({"service": {"type": "bridge"}, "legs": [
+      {"remote": "198.18.0.10:4000", "opaque": "image", "ptime_ms": 30, "dtmf_payload_type": 96},
+      {"remote": "198.18.0.10:5000", "opaque": "image"}]})")
+                               .value();
+  EXPECT_EQ(patch_call(call, R"({"legs": [{}, {}]})").value().DebugString(), call.DebugString());
+}
+
+TEST(CallJson, PatchToOpaqueLegsRemovesPlainCandidates) {
+  proto::Call call = parse_call("a", R"({"service": {"type": "bridge"}, "legs": [
+      {"remote": "198.18.0.10:4000", "codec": "PCMU"}, {"remote": "198.18.0.10:5000", "codec": "PCMU"}]})")
+                         .value();
+  *call.mutable_candidate_legs() = call.legs();
+  call.mutable_candidate_legs(1)->mutable_remote()->set_port(6000);
+  EXPECT_EQ(patch_call(call, R"({"cost": 2})").value().candidate_legs_size(), 2);
+  EXPECT_EQ(patch_call(call, R"({"legs": [{"opaque": "image"}, {"opaque": "image"}]})").value().candidate_legs_size(),
+            0);
 }
 
 }  // namespace

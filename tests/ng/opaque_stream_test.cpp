@@ -1,3 +1,4 @@
+#include "api/call_json.hpp"
 #include "tests/ng/stream_fixture.hpp"
 
 namespace pomona::test {
@@ -203,6 +204,17 @@ TEST_P(OpaqueStream, AddedStreamTakesItsEndpointFromAnOlderCall) {
   };
   EXPECT_THAT(list_detached("older"), ElementsAre(false, true, true, false));
   EXPECT_THAT(list_detached("newer"), testing::Each(false));
+}
+
+TEST_P(OpaqueStream, PatchReturnsAFaxCallToItsAudioFormats) {
+  exchange_streams("a", "m=audio 4000 RTP/AVP 8;a=ptime:30", "m=audio 5000 RTP/AVP 8");
+  exchange_streams("b", "m=image 5000 udptl t38", "m=image 4000 udptl t38");
+  const proto::Call call =
+      api::patch_call(backend.get_call(call_id), R"({"legs": [{"opaque": null}, {"opaque": null}]})").value();
+  EXPECT_EQ(call.legs(0).codec().name(), "PCMA");
+  EXPECT_EQ(call.legs(0).ptime_ms(), 30);
+  EXPECT_EQ(call.legs(1).ptime_ms(), 20);
+  EXPECT_FALSE(rules::CallDescription(call).needs_engine);
 }
 
 }  // namespace

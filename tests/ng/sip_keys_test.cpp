@@ -351,5 +351,30 @@ TEST_F(Dialog, DeleteInAResponseIsNoBye) {
   }
 }
 
+TEST_F(SipKeys, UnofferedCodecKeepsAPayloadTypeThatTheOfferGaveToEvents) {
+  const std::string offer = make_sdp(4000, "0 96\na=rtpmap:96 telephone-event/8000");
+  const SipMessage invite = make_request("INVITE", 1, offer, "a", "");
+  const SipMessage response = invite.make_response(
+      200, make_sdp(5000, "96 101\na=rtpmap:96 opus/48000/2\na=rtpmap:101 telephone-event/8000"), "b");
+  forward(invite);
+  forward(response);
+  const proto::Leg leg = get_leg(1);
+  EXPECT_EQ(PayloadFormats(leg, LegDirection::from_sbc).find_payload_type(96)->name, "opus");
+  EXPECT_THAT(get_sdp(forward(response.make_ack(offer))), HasSubstr("a=rtpmap:96 opus/48000/2"));
+}
+
+// Release 0.3.0 has stored such a leg for the exchange above.
+TEST_F(SipKeys, AckIsRefusedIfTheStoredCalleeSendsNoVoiceCodec) {
+  accept_call();
+  proto::Call call = backend.get_call(call_id);
+  proto::SignalingState state;
+  ASSERT_TRUE(state.ParseFromString(call.signaling_state()));
+  *state.mutable_dialogs(0)->mutable_legs(1)->add_sent_codecs() =
+      sdp::to_proto(sdp::CodecInfo{"telephone-event", 96, 8000});
+  call.set_signaling_state(state.SerializeAsString());
+  backend.submit_request(control::UpdateCall{call, get_version()}, [](const control::Response&) {});
+  EXPECT_THAT(get_sdp(forward(invite_.make_response(200, "", "b").make_ack(invite_.sdp))), HasSubstr("no voice codec"));
+}
+
 }  // namespace
 }  // namespace pomona::test

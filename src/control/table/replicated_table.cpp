@@ -47,6 +47,22 @@ bool receives_media(const rules::Rule& rule, std::size_t index) {
   return leg.direction == proto::SENDRECV || leg.direction == proto::RECVONLY;
 }
 
+// Returns why the data plane cannot carry `rule`, or an empty string. Release 0.3.0 has logged such rules.
+std::string_view find_defect(const rules::Rule& rule) {
+  for (const rules::Leg& leg : rule.get_engine_legs()) {
+    if (leg.ptime_ms == 0 || leg.payload_types.get_default_clock_rate() == 0)
+      return "the stored call has a leg without a ptime_ms or a codec";
+    if (leg.is_opaque != rule.legs[0].is_opaque) return "the stored call pairs an opaque leg with a plain one";
+  }
+  return {};
+}
+
+void mute_leg(dataplane::SetLeg& command) {
+  command.sends_rtp_to_remote = false;
+  command.payload_types = command.remote_payload_types = {};
+  command.ptime_ms = rules::kUnusedLeg.ptime_ms;
+}
+
 }  // namespace
 
 ReplicatedTable::ReplicatedTable(const Config& config, ResponseQueue& responses)
@@ -146,6 +162,13 @@ Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
 void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
   sbc_limiter_.handle_rule_change(rule);
   const std::chrono::seconds idle_timeout = get_idle_timeout(config_, rule);
+  const std::string_view defect = find_defect(rule);
+  if (!defect.empty()) {
+    transaction_.events.push_back({{.type = Event::Type::call_failed,
+                                    .subject = std::string(rule.get_id()),
+                                    .cause = std::string(defect),
+                                    .call_count = 1}});
+  }
   for (std::uint8_t leg_index = 0; const rules::Leg& leg : rule.legs) {
     dataplane::Command& command = transaction_.dataplane_commands.emplace_back(dataplane::SetLeg{
         .slot = leg.slot,
@@ -168,6 +191,7 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
         .filter = create_packet_filter(rule, leg_index),
     });
     set_candidates(rule, leg_index++, std::get<dataplane::SetLeg>(command));
+    if (!defect.empty()) mute_leg(std::get<dataplane::SetLeg>(command));
   }
   add_session_changes(rule, previous_pin);
 }
