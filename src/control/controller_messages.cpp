@@ -38,6 +38,7 @@ Result<> Controller::dispatch_engine_message(ConnectionId connection, proto::Eng
     executor_->calls.set_feature_level(assignment_.feature_level);
     executor_->calls.store_playback_report(message.playback_report());
   }
+  if (message.has_session_failure()) executor_->engines.handle_session_failure(message.session_failure());
   if (message.has_receipt()) active_->sessions.handle_receipt(*sender, message.receipt());
   return message.has_inventory() ? active_->sessions.reconcile_engine(*sender, message.inventory()) : Result<>{};
 }

@@ -54,6 +54,7 @@ void MediaLoop::run_ticks(const std::stop_token& stop_token, const std::function
       if (descriptors[index].fd >= 0 && descriptors[index].revents == 0) continue;
       has_backlog |= receive_batches(plane_, *transports_[index]);
     }
+    if (!has_backlog) plane_.record_empty_transports();
     poll_control();
     // A control thread that is preempted inside submit_commands must not delay the probe replies.
     if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && !plane_.has_pending_commands()) {

@@ -14,6 +14,7 @@ MediaPlane::MediaPlane(Ipv4Address media_address, const ClusterSecret& secret, A
     : media_address_(media_address), probe_key_(secret, packet::kProbeKeyPurpose), application_(application) {}
 
 void MediaPlane::submit_commands(std::vector<MediaCommand> commands) {
+  if (!commands.empty()) remaining_backlog_tick_count_ = kMaxBacklogTickCount;
   std::ranges::move(commands, std::back_inserter(pending_commands_));
 }
 
@@ -170,6 +171,10 @@ void MediaPlane::handle_tick(TimePoint now) {
     const MediaCommand& command = pending_commands_.front();
     Group& group = groups_[command.group];
     group.id = command.group;
+    if (remaining_backlog_tick_count_ > 0 && starts_recording(group, command)) {
+      --remaining_backlog_tick_count_;
+      break;
+    }
     std::visit([&](const auto& body) { apply_command(group, body, now); }, command.body);
     pending_commands_.pop_front();
   }
@@ -180,6 +185,13 @@ void MediaPlane::handle_tick(TimePoint now) {
       std::ranges::copy(payload, buffer);
     }
   });
+}
+
+bool MediaPlane::starts_recording(const Group& group, const MediaCommand& command) {
+  const auto* update = std::get_if<SetSession>(&command.body);
+  if (update == nullptr || !update->description->call.service().record()) return false;
+  const auto session = group.sessions.find(update->description->address.pin_token);
+  return session != group.sessions.end() && !session->second.is_recorded;
 }
 
 void MediaPlane::apply_command(Group& group, const AttachGroup& command, TimePoint) {
@@ -207,6 +219,7 @@ void MediaPlane::apply_command(Group& group, const SetSession& command, TimePoin
       group.sessions.try_emplace(description.address.pin_token, SessionKey{free_indexes_.back()});
   SessionKey& session = entry->second;
   session.leg_count = description.call.legs_size();
+  session.is_recorded = description.call.service().record();
   if (command.needs_confirmation) report_result({description.address, description.version});
   if (!is_new) return application_.update_session(session.index, description, now);
 

@@ -29,6 +29,8 @@ class MediaPlane final : public MediaOutput {
  public:
   // Bounds the time that a probe waits while a large batch of sessions is applied.
   static constexpr std::size_t kMaxCommandsPerTick = 128;
+  // So many ticks read more packets than a transport can queue.
+  static constexpr std::size_t kMaxBacklogTickCount = 256;
   // A group gets no media once no active has probed for this long. The next active learns that from its probe replies,
   // which bounds the sequence numbers that its predecessors may have sent.
   static constexpr Duration kReturnPathTimeout = 15s;
@@ -46,6 +48,9 @@ class MediaPlane final : public MediaOutput {
   // Queues `commands` for handle_tick.
   void submit_commands(std::vector<MediaCommand> commands);
   bool has_pending_commands() const { return !pending_commands_.empty(); }
+  // Call it when every transport has been read to its end. A command that starts the recording of a running session
+  // waits for that, for up to kMaxBacklogTickCount ticks: the packets before it may have been sent during a pause.
+  void record_empty_transports() { remaining_backlog_tick_count_ = 0; }
 
   // Processes one batch from `transport`, which must outlive this object. Returns whether there was any datagram.
   // After this function and handle_tick, the caller calls transmit_datagrams on every transport.
@@ -77,6 +82,7 @@ class MediaPlane final : public MediaOutput {
   struct SessionKey {
     SessionIndex index = 0;
     std::uint8_t leg_count = 0;
+    bool is_recorded = false;
   };
 
   // Kept after DetachGroup, so that the epoch never goes back.
@@ -102,6 +108,7 @@ class MediaPlane final : public MediaOutput {
   bool append_packet(SessionKey session, const packet::TunnelPacket& tunnel);
   void deliver_packets(TimePoint now);
 
+  static bool starts_recording(const Group& group, const MediaCommand& command);
   void apply_command(Group& group, const AttachGroup& command, TimePoint now);
   void apply_command(Group& group, const DetachGroup& command, TimePoint now);
   void apply_command(Group& group, const RaiseEpoch& command, TimePoint now);
@@ -122,6 +129,8 @@ class MediaPlane final : public MediaOutput {
   SessionIndex index_count_ = 0;
   std::vector<SessionIndex> free_indexes_;
   std::deque<MediaCommand> pending_commands_;
+  // Above 0 while the transports may hold packets that are older than a pending command.
+  std::size_t remaining_backlog_tick_count_ = 0;
   std::vector<MediaPacket> packets_;
   std::vector<SessionResult> results_;
   LinkMailbox link_mailbox_;

@@ -659,5 +659,26 @@ TEST_F(RepeatedUpdateTest, StaysIfItsEngineHadAcceptedItAndThenFailsIt) {
   EXPECT_EQ(get_port_after_takeover_and_repetition(), 3000);
 }
 
+// A refused update of call "a" overlaps a refused setup that takes its endpoint.
+class OverlappingRefusalTest : public RefusalTest {
+ protected:
+  void expect_attached_call(const std::array<RequestId, 2>& requests) {
+    for (const RequestId request : requests) EXPECT_NE(wait_for_response(request).outcome, Outcome::ok);
+    EXPECT_EQ(get_leg("a").remote.port, 1000);
+    EXPECT_FALSE(get_leg("a").awaits_source);
+  }
+
+  const UpdateCall update{describe_recording("a", 1000), 1};
+  const CreateCall setup{describe_recording("b", 1000)};
+};
+
+TEST_F(OverlappingRefusalTest, CallKeepsItsEndpointIfItsUpdateComesFirst) {
+  expect_attached_call({submit_request(update), submit_request(setup)});
+}
+
+TEST_F(OverlappingRefusalTest, CallKeepsItsEndpointIfTheSetupComesFirst) {
+  expect_attached_call({submit_request(setup), submit_request(update)});
+}
+
 }  // namespace
 }  // namespace pomona::control

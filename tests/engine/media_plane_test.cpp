@@ -218,5 +218,24 @@ TEST_F(MediaPlaneTest, DetachingStopsSessionsAndProbeReplies) {
   EXPECT_THAT(send_datagram(make_probe({kGroup, Epoch{1}}, kVirtualAddress)), IsEmpty());
 }
 
+TEST_F(MediaPlaneTest, RecordingResumesOnlyAfterThePacketsThatWereQueuedDuringThePause) {
+  engine::SessionDescription description = application.sessions.at(0);
+  description.call.mutable_service()->set_record(true);
+  submit_command(engine::SetSession{std::make_unique<engine::SessionDescription>(description)});
+  for (int count = 0; count < 20; ++count) EXPECT_THAT(send_datagram(make_media(1)), SizeIs(1));
+  EXPECT_FALSE(application.sessions.at(0).call.service().record());
+  plane.record_empty_transports();
+  run_tick();
+  EXPECT_TRUE(application.sessions.at(0).call.service().record());
+}
+
+TEST_F(MediaPlaneTest, EndlessBacklogDelaysTheStartOfARecordingByALimitedNumberOfTicks) {
+  engine::SessionDescription description = application.sessions.at(0);
+  description.call.mutable_service()->set_record(true);
+  submit_command(engine::SetSession{std::make_unique<engine::SessionDescription>(description)});
+  for (std::size_t count = 0; count <= engine::MediaPlane::kMaxBacklogTickCount; ++count) send_datagram(make_media(1));
+  EXPECT_TRUE(application.sessions.at(0).call.service().record());
+}
+
 }  // namespace
 }  // namespace pomona::test

@@ -12,11 +12,10 @@ void AcceptanceWait::follow_call(const rules::Rule& rule) {
   if (std::exchange(pin_, rule.pin) != rule.pin) revision_ = rule.revision;
 }
 
-std::optional<AcceptanceWait::Verdict> AcceptanceWait::find_verdict(const rules::Rule& rule, bool needs_first_engine,
+std::optional<AcceptanceWait::Verdict> AcceptanceWait::find_verdict(const rules::Rule& rule, bool needs_acceptance,
                                                                     const EngineSessions& sessions,
                                                                     RefusalFinder find_refusal, TimePoint now) {
-  // An update does not wait for an engine that is down, because its call needs a new one anyway.
-  const bool lacks_engine = needs_first_engine && !sessions.has_live_engine(pin_);
+  const bool lacks_engine = needs_acceptance && !sessions.has_live_engine(pin_);
   if (!lacks_engine) {
     if (sessions.awaits_receipt(pin_, revision_)) return std::nullopt;
     if (!sessions.is_pending(pin_)) return Verdict{};

@@ -11,7 +11,7 @@ class AcceptanceWait {
   struct Verdict {
     // Why the call is not accepted.
     std::optional<std::string> error;
-    // It needs its first engine, and has none that is up.
+    // It needs an acceptance, and has no engine that is up.
     bool lacks_engine = false;
   };
 
@@ -22,9 +22,9 @@ class AcceptanceWait {
   void follow_call(const rules::Rule& rule);
   // Returns the revision of the rule that the engine must have.
   rules::Revision get_revision() const { return revision_; }
-  // Returns nothing while the engines have not decided. follow_call must precede it. With `needs_first_engine`, the
-  // call is new or direct, and needs an engine.
-  std::optional<Verdict> find_verdict(const rules::Rule& rule, bool needs_first_engine, const EngineSessions& sessions,
+  // Returns nothing while the engines have not decided. follow_call must precede it. With `needs_acceptance`, only an
+  // engine that is up can accept the call. Otherwise a call without such an engine has nothing to wait for.
+  std::optional<Verdict> find_verdict(const rules::Rule& rule, bool needs_acceptance, const EngineSessions& sessions,
                                       RefusalFinder find_refusal, TimePoint now);
 
  private:

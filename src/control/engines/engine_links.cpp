@@ -1,7 +1,5 @@
 #include "control/engines/engine_links.hpp"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "common/engine_protocol.hpp"
@@ -11,7 +9,6 @@
 namespace pomona::control {
 namespace {
 
-constexpr std::size_t kMaxFailureReasonSize = 200;
 constexpr Duration kKeepaliveInterval = 50ms;
 // TCP retransmits a lost segment when a later one arrives, or else only after 200 ms. So an unanswered Keepalive is
 // repeated at this interval, which also makes the engine repeat a lost receipt.
@@ -69,7 +66,6 @@ Result<> EngineLinks::handle_message(ConnectionId connection, const proto::Engin
   if (active_epoch_ != Epoch{message.epoch()}) return {};
 
   Link& link = entry->second;
-  if (message.has_session_failure()) store_session_failure(message.session_failure());
   if (message.has_recording_report()) store_recording_parts(message.recording_report(), config_, state_);
   if (message.has_prompt_start()) store_prompt_start(message.prompt_start(), config_, state_);
   if (message.has_receipt()) link.receipt_delay.reset();
@@ -240,16 +236,6 @@ Result<> EngineLinks::register_engine(ConnectionId connection, const proto::Regi
   links_[connection] = {.registration = registration};
   if (active_epoch_) request_inventory(registration.incarnation());
   return {};
-}
-
-void EngineLinks::store_session_failure(const proto::SessionFailure& failure) {
-  const LegSlot slot{failure.first_leg_slot()};
-  if (failure.first_leg_slot() >= config_.virtual_endpoints.get_slot_count()) return;
-  const rules::Rule* rule = state_.get_table().find_rule(slot);
-  if (rule == nullptr || !rule->pin.is_set() || rule->pin.token != PinToken{failure.pin_token()}) return;
-  std::string reason = failure.reason().substr(0, kMaxFailureReasonSize);
-  std::ranges::replace_if(reason, std::not_fn(absl::ascii_isprint), '?');
-  session_failures_[rule->get_first_slot()] = {rule->pin, std::move(reason)};
 }
 
 Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer) {

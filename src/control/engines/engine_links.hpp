@@ -18,11 +18,6 @@ enum class Responsiveness : std::uint8_t {
   prompt,
 };
 
-struct SessionFailure {
-  rules::Pin pin;
-  std::string reason;
-};
-
 // The relay's side of the engines' control connections (docs/design/engine-protocol.md): registration on every relay,
 // and on the active activation, liveness and quotas.
 class EngineLinks {
@@ -67,8 +62,6 @@ class EngineLinks {
   // Returns whether the disconnected engine of `record` has registered again, and `record` holds no drain that the new
   // incarnation has yet to inherit.
   bool is_replaced(const proto::EngineRecord& record) const;
-  // Returns the failures that engines have reported since the last call, by the first slot of their rule.
-  std::map<LegSlot, SessionFailure> take_session_failures() { return std::exchange(session_failures_, {}); }
 
  private:
   struct Link {
@@ -96,7 +89,6 @@ class EngineLinks {
   };
 
   Result<> register_engine(ConnectionId connection, const proto::Register& registration);
-  void store_session_failure(const proto::SessionFailure& failure);
   Result<> accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer);
   // Returns the bound on the group's load that the table implies for the link's last offer.
   std::uint64_t get_quota_in_use(const Link& link) const;
@@ -117,7 +109,6 @@ class EngineLinks {
   Duration remaining_deferral_{};
   bool has_interrupted_repin_ = false;
   std::map<ConnectionId, Link> links_;
-  std::map<LegSlot, SessionFailure> session_failures_;
   absl::flat_hash_map<std::uint64_t, ConnectionId> connections_by_incarnation_;
 };
 

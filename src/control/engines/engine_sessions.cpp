@@ -155,10 +155,9 @@ void EngineSessions::handle_receipt(std::uint64_t incarnation, const proto::Rece
   for (const std::uint64_t token : receipt.pending_pin_tokens()) receipts.pending_pin_tokens.insert(PinToken{token});
 }
 
-bool EngineSessions::awaits_receipt(rules::Pin pin, rules::Revision revision) const {
-  if (!has_live_engine(pin)) return false;
-  const Receipts* receipts = find_receipts(pin.engine);
-  return receipts == nullptr || receipts->revision < revision;
+bool EngineSessions::has_receipt(EngineIndex engine, rules::Revision revision) const {
+  const Receipts* receipts = find_receipts(engine);
+  return receipts != nullptr && receipts->revision >= revision;
 }
 
 bool EngineSessions::is_pending(rules::Pin pin) const {

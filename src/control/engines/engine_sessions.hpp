@@ -23,8 +23,12 @@ class EngineSessions {
   void handle_receipt(std::uint64_t incarnation, const proto::Receipt& receipt);
 
   bool has_live_engine(rules::Pin pin) const { return pin.is_set() && table_.get_engine(pin.engine).record.is_up(); }
-  // Returns whether the engine of `pin` is up, and has yet to confirm that it has its sessions as of `revision`.
-  bool awaits_receipt(rules::Pin pin, rules::Revision revision) const;
+  // Returns whether `engine` has confirmed that it has its sessions as of `revision`.
+  bool has_receipt(EngineIndex engine, rules::Revision revision) const;
+  // Returns whether the engine of `pin` is up, and has yet to confirm that.
+  bool awaits_receipt(rules::Pin pin, rules::Revision revision) const {
+    return has_live_engine(pin) && !has_receipt(pin.engine, revision);
+  }
   // Returns whether the engine is up and has not accepted the session: it is still starting it, or has refused it.
   bool is_pending(rules::Pin pin) const;
 

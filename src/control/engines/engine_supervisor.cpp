@@ -258,27 +258,25 @@ std::vector<std::int32_t> EngineSupervisor::compute_call_count_offsets() const {
 // because a re-pin or a takeover leaves no drain source. By then the request that caused the refusal has been undone.
 void EngineSupervisor::move_refused_calls(TimePoint now) {
   refusals_.remove_old_entries(now);
-  const std::map<LegSlot, SessionFailure> failures = links_.take_session_failures();
-  if (failures.empty()) return;
+  if (failures_.is_empty()) return;
   const rules::RuleTable& table = state_.get_table();
   const auto engines = table.get_engines();
   placement::CapacityPlan plan(engines);
   std::map<std::string, std::vector<placement::Move>> moves_by_engine_name;
   std::map<EngineIndex, std::uint64_t> returned_loads;
-  for (const auto& [slot, failure] : failures) {
-    const rules::Rule* rule = table.find_rule(slot);
-    if (rule == nullptr || rule->pin != failure.pin) continue;
+  while (const std::optional<FailureQueue::Failure> failure = failures_.take_failure()) {
+    const rules::Rule* rule = failure->rule;
     const rules::Engine& engine = table.get_engine(rule->pin.engine);
     const proto::EngineRecord& record = engine.record;
     const bool is_repeated = refusals_.is_final(*rule);
-    RefusalHistory::Entry& history = refusals_.record_refusal(*rule, engine, failure.reason, now);
+    RefusalHistory::Entry& history = refusals_.record_refusal(*rule, engine, failure->reason, now);
     const auto get_severity = [&](EngineIndex index) { return refusals_.get_severity(table.get_engine(index), *rule); };
     const auto is_untried = [&](EngineIndex index) { return get_severity(index) == RefusalHistory::Severity::none; };
     const auto is_better = [&](EngineIndex index) { return get_severity(index) < get_severity(rule->pin.engine); };
     auto allocation = plan.assign_calls(rule->cost, 1, is_untried);
     if (!allocation) allocation = plan.assign_calls(rule->cost, 1, is_better);
     const rules::Engine* source = find_drain_source(*rule);
-    const bool stays_silent = is_repeated && !is_recording_error(failure.reason);
+    const bool stays_silent = is_repeated && !is_recording_error(failure->reason);
     const auto is_fallback = [&](const rules::Engine& other) {
       return (&other == source || stays_silent) && other.record.is_up() && other.is_emptying() &&
              is_better(other.get_index()) &&
@@ -293,7 +291,7 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
       returned_loads[fallback->get_index()] += rule->cost;
       moves_by_engine_name[record.name()].push_back({rule, fallback->get_index()});
     } else if (!std::exchange(history.is_reported, true)) {
-      report_call_event(Event::Type::call_failed, *rule, failure.reason);
+      report_call_event(Event::Type::call_failed, *rule, failure->reason);
     }
   }
   for (const auto& [name, moves] : moves_by_engine_name) {

@@ -8,6 +8,7 @@
 #include "control/engines/drain_window.hpp"
 #include "control/engines/engine_losses.hpp"
 #include "control/engines/engine_sessions.hpp"
+#include "control/engines/failure_queue.hpp"
 #include "control/engines/refusal_history.hpp"
 #include "control/table/token_generator.hpp"
 #include "placement/call_isolator.hpp"
@@ -32,6 +33,7 @@ class EngineSupervisor {
 
   void inherit_observations(const placement::HealthMonitor& standby) { health_.inherit_observations(standby); }
   void handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now);
+  void handle_session_failure(const proto::SessionFailure& report) { failures_.add_failure(report); }
   // Called once per `probe_interval`. Without `may_drain`, a call leaves only an engine that is down or refuses it.
   void finish_round(Duration probe_interval, bool may_drain, TimePoint now);
   // Called for a request that found no capacity. Returns whether it should wait for an engine that is unconfirmed, has
@@ -112,6 +114,7 @@ class EngineSupervisor {
   TokenGenerator& tokens_;
   placement::HealthMonitor health_;
   placement::CallIsolator isolator_{state_.get_table()};
+  FailureQueue failures_{state_.get_table(), sessions_};
   RefusalHistory refusals_;
   EngineLosses losses_;
   // Until then an engine that is down may be about to return.

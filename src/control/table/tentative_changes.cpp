@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/media_controls.hpp"
+#include "common/media_settings.hpp"
 #include "control/endpoints/endpoint_claims.hpp"
 
 namespace pomona::control {
@@ -26,6 +28,15 @@ bool is_repetition(const Request& request, Fingerprint fingerprint, const rules:
 bool is_earlier_failure(const proto::UndoRecord& undo, std::string_view reason) {
   proto::Call previous;
   return is_recording_error(reason) && previous.ParseFromString(undo.previous_call()) && previous.service().record();
+}
+
+// Returns whether the change that has resulted in `rule` asks only that an engine pauses or stops the recording.
+bool only_ends_recording(const proto::UndoRecord& undo, const rules::Rule& rule) {
+  proto::Call previous;
+  if (!previous.ParseFromString(undo.previous_call()) || !previous.service().record()) return false;
+  previous.mutable_service()->set_record(false);
+  const proto::Call next = rules::parse_call(rule.call);
+  return serialize_media_settings(previous) == serialize_media_settings(next) && !adds_media(previous, next);
 }
 
 }  // namespace
@@ -81,7 +92,17 @@ TentativeChanges::Change* TentativeChanges::find_change(const rules::Rule* rule)
   return entry != changes_by_call_.end() ? entry->second : nullptr;
 }
 
-TentativeChanges::Change* TentativeChanges::find_preceding_change(const Request& request) const {
+TentativeChanges::Change* TentativeChanges::find_detaching_change(const rules::Rule& rule) {
+  if (std::ranges::none_of(rule.legs, [](const rules::Leg& leg) { return leg.is_detached || leg.is_rtcp_detached; }))
+    return nullptr;
+  const auto change = std::ranges::find_if(changes_, [&](const Change& other) {
+    return std::ranges::count(other.undo.detached_legs(), to_underlying(rule.get_key()),
+                              &proto::UndoRecord::DetachedLeg::call_key) != 0;
+  });
+  return change != changes_.end() ? &*change : nullptr;
+}
+
+TentativeChanges::Change* TentativeChanges::find_preceding_change(const Request& request) {
   // A speculative read may observe a change, because the write that follows waits, and then finds the version changed.
   if (const auto* read = std::get_if<GetCall>(&request)) {
     return read->is_speculative ? nullptr : find_change(table_.find_rule(read->id));
@@ -95,12 +116,14 @@ TentativeChanges::Change* TentativeChanges::find_preceding_change(const Request&
   if (call == nullptr) return nullptr;
   const rules::Rule* rule = table_.find_rule(call->get_id());
   if (Change* change = find_change(rule)) return change;
-  // A revert could not return an endpoint that a third call has taken meanwhile.
+  // A revert returns an endpoint only to a call that has not changed, and only if no third call has taken it.
+  if (Change* change = rule != nullptr ? find_detaching_change(*rule) : nullptr) return change;
   for (const rules::LegDescription& leg : call->legs) {
     for (const Endpoint endpoint : {leg.remote, leg.remote_rtcp}) {
       if (is_reserved(endpoint)) return changes_by_endpoint_.at(rules::pack_endpoint(endpoint));
       Change* change = find_change(find_displaced_call(table_, rule, leg, endpoint));
-      if (change != nullptr && !change->undo.detached_legs().empty()) return change;
+      if (change != nullptr && (!change->undo.detached_legs().empty() || !change->undo.previous_call().empty()))
+        return change;
     }
   }
   return nullptr;
@@ -125,11 +148,15 @@ std::optional<TentativeChanges::Decision> TentativeChanges::find_decision(Change
     return Decision{Response{.outcome = Outcome::no_capacity, .message = "no engine answers the new active"}};
   }
   // The only tentative update of a direct call is its move to an engine.
-  const bool needs_first_engine = is_setup != rule.is_direct();
-  const auto verdict = change.wait.find_verdict(rule, needs_first_engine, sessions_, find_refusal, now);
+  const bool needs_acceptance = !is_setup || !rule.is_direct();
+  const auto verdict = change.wait.find_verdict(rule, needs_acceptance, sessions_, find_refusal, now);
   if (!verdict) return std::nullopt;
   if (!verdict->error || is_earlier_failure(change.undo, *verdict->error))
     return Decision{.engine_error = verdict->error};
+  // Either no engine gets the call's packets, or its engine has applied the change and reports an earlier failure.
+  if (const auto refusal = find_refusal(rule);
+      (refusal || !rule.pin.is_set()) && only_ends_recording(change.undo, rule))
+    return Decision{.engine_error = refusal};
   return Decision{Response{.outcome = verdict->lacks_engine ? Outcome::no_capacity : Outcome::engine_refused,
                            .message = fmt::format("the engines refuse call {:?}: {}", rule.get_id(), *verdict->error)}};
 }

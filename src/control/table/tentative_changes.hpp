@@ -72,8 +72,10 @@ class TentativeChanges {
   Change& insert_change(const rules::Rule& rule, proto::UndoRecord undo, bool is_replicated);
   void reserve_endpoints(Change& change, const rules::Rule& rule);
   Change* find_change(const rules::Rule* rule) const;
+  // Returns a change that has taken an endpoint from `rule`.
+  Change* find_detaching_change(const rules::Rule& rule);
   // Returns the change whose decision `request` has to wait for.
-  Change* find_preceding_change(const Request& request) const;
+  Change* find_preceding_change(const Request& request);
   // Returns nothing while the engines have not decided.
   std::optional<Decision> find_decision(Change& change, const rules::Rule& rule, const GroupState& group,
                                         RefusalFinder find_refusal, TimePoint now) const;
