@@ -12,7 +12,10 @@ namespace pomona::ng {
 namespace {
 
 constexpr int kMaxDialogCount = 32;
-constexpr std::size_t kMaxStateSize = 16384;
+// In bytes. Each early dialog has its offer and its legs, which take 2 KiB with the formats of VoLTE.
+constexpr std::size_t kMaxStateSize = 81920;
+// The forks that have lost need not burden the rest of the call.
+constexpr std::size_t kAcceptedStateSize = 16384;
 
 }  // namespace
 
@@ -238,8 +241,12 @@ Result<proto::Call> CallSession::build_call(const Options& options) && {
   api::remove_mismatched_candidates(call_);
   call_.set_liveness(get_liveness(options.is_tentative));
   state_.set_last_signal_time_ms(age_ / 1ms);
-  while (state_.dialogs_size() > kMaxDialogCount || state_.ByteSizeLong() > kMaxStateSize) {
+  const auto exceeds_limits = [this](std::size_t max_size) {
+    return state_.dialogs_size() > kMaxDialogCount || state_.ByteSizeLong() > max_size;
+  };
+  while (exceeds_limits(has_accepted_dialog() ? kAcceptedStateSize : kMaxStateSize)) {
     if (dialogs_.evict_dialog(/*may_end_fork=*/state_.dialogs_size() <= kMaxDialogCount)) continue;
+    if (!exceeds_limits(kMaxStateSize)) break;
     return make_error("call-id: {:?} would have {} branches and {} bytes of state; the limits are {} and {}",
                       call_.id(), state_.dialogs_size(), state_.ByteSizeLong(), kMaxDialogCount, kMaxStateSize);
   }

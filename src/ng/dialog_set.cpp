@@ -170,6 +170,16 @@ void DialogSet::keep_offer(Dialog& dialog) {
   add_sibling({&dialog, invite != nullptr ? static_cast<int>(invite->sender_index()) : get_caller_index()});
 }
 
+bool DialogSet::may_change_tag(const Dialog& dialog, const DialogKeys& keys) const {
+  const bool is_known_tag =
+      find_ended_dialog(keys) != nullptr || find_ended_dialog(keys, /*is_reusable=*/true) != nullptr;
+  const bool names_other_fork = has_fork(keys.via_branch) && dialog.via_branch() != keys.via_branch;
+  return !is_known_tag && !names_other_fork && !state_.has_evicted_dialog() && !has_dialog([&](const Dialog& other) {
+    const bool has_other_branch = has_fork(keys.via_branch) && other.via_branch() != keys.via_branch;
+    return &other != &dialog && is_answered(other) && !has_other_branch;
+  });
+}
+
 bool DialogSet::has_fork(const std::string& via_branch) const {
   return !via_branch.empty() && std::ranges::count(state_.dialogs(), via_branch, &Dialog::via_branch) > 0;
 }
@@ -224,6 +234,7 @@ bool DialogSet::evict_dialog(bool may_end_fork) {
   });
   if (evicted == dialogs.end() && !state_.ended_dialogs().empty()) {
     state_.mutable_ended_dialogs()->DeleteSubrange(0, 1);
+    state_.set_has_evicted_dialog(true);
     return true;
   }
   if (evicted == dialogs.end() && may_end_fork) evicted = std::ranges::find_if(dialogs, is_evictable);
@@ -233,6 +244,7 @@ bool DialogSet::evict_dialog(bool may_end_fork) {
   }
   if (evicted == dialogs.end()) return false;
   remove_dialog(&*evicted);
+  state_.set_has_evicted_dialog(true);
   return true;
 }
 

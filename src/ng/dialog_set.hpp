@@ -86,6 +86,10 @@ class DialogSet {
   // Makes sure that the request that started `dialog` can be answered after that dialog has ended.
   void keep_offer(proto::Dialog& dialog);
 
+  // Some gateways change their tag between the provisional and the final response. Returns whether a 2xx with `keys`,
+  // which name no dialog, can come from no other answerer than that of `dialog`.
+  bool may_change_tag(const proto::Dialog& dialog, const DialogKeys& keys) const;
+
   bool has_fork(const std::string& via_branch) const;
   bool has_fork_ended(const std::string& via_branch) const;
   // Returns the newest one with the tags of `keys`, or nullptr.

@@ -328,13 +328,13 @@ class SipEventInference {
   std::optional<DialogMatch> select_early_dialog() {
     auto match = dialogs_.find_dialog(keys_);
     if (match || dialogs_.find_ended_dialog(keys_) != nullptr) return match;
-    // Some gateways change their tag between the provisional and the final response.
     match = dialogs_.find_match([&](DialogMatch other) {
       const std::string& tag = other.get_from_party().tag();
       return other.dialog->is_connected() && other.from_index == dialogs_.get_caller_index() &&
              (keys_.from_tag.empty() || tag == keys_.from_tag || tag == keys_.to_tag);
     });
     if (match && !keys_.from_tag.empty() && !has_accepted_dialog()) {
+      if (!dialogs_.may_change_tag(*match->dialog, keys_)) return std::nullopt;
       match->get_to_party().set_tag(match->get_from_party().tag() == keys_.from_tag ? keys_.to_tag : keys_.from_tag);
     }
     return match;

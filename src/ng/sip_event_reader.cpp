@@ -253,8 +253,8 @@ class SipEventReader {
         return match;
       });
     }
-    // Some gateways change their tag between the provisional and the final response.
-    const bool continues_dialog = !command_.has_sdp() && source.dialog->is_connected() && !is_accepted(*source.dialog);
+    const bool continues_dialog = !command_.has_sdp() && source.dialog->is_connected() &&
+                                  !is_accepted(*source.dialog) && dialogs_.may_change_tag(*source.dialog, keys_);
     const DialogMatch match =
         source.get_to_party().tag().empty() || continues_dialog ? source : dialogs_.add_sibling(source);
     match.get_to_party().set_tag(keys_.to_tag);

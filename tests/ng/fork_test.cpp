@@ -279,5 +279,13 @@ TEST_F(Dialog, FinalResponseWithoutAnyAnswerIsAnErrorIfFatal) {
   EXPECT_EQ(send_final_command("query", {"a", "changed-tag"}).at("result"), "ok");
 }
 
+TEST_F(Dialog, NewTagContinuesNeitherOfTwoEarlyDialogs) {
+  send_offer({"a"}, make_sdp(4000), {"provisional"});
+  send_answer({"a", "b"}, make_sdp(5000), {"provisional"});
+  send_answer({"a", "c"}, make_sdp(6000), {"provisional"});
+  EXPECT_THAT(get_sdp(send_final_command("query", {"a", "changed-tag"})), HasSubstr("has no answer"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(0, 0));
+}
+
 }  // namespace
 }  // namespace pomona::test

@@ -376,5 +376,39 @@ TEST_F(SipKeys, AckIsRefusedIfTheStoredCalleeSendsNoVoiceCodec) {
   EXPECT_THAT(get_sdp(forward(invite_.make_response(200, "", "b").make_ack(invite_.sdp))), HasSubstr("no voice codec"));
 }
 
+TEST_F(SipKeys, FirstOfManyForksWithManyFormatsAcceptsWithoutSdp) {
+  std::string payload_types = "0";
+  std::string attributes;
+  for (int type = 96; type < 108; ++type) {
+    payload_types += fmt::format(" {}", type);
+    attributes += fmt::format("\na=rtpmap:{0} codec-{0}/16000\na=fmtp:{0} mode-change-capability=2;max-red=0", type);
+  }
+  const SipMessage invite = make_request("INVITE", 1, make_sdp(4000, payload_types + attributes), "a", "");
+  forward(invite);
+  for (int index = 0; index < 30; ++index)
+    forward(invite.make_response(183, make_sdp(5000 + 2 * index, payload_types + attributes), std::to_string(index)));
+  forward(invite.make_response(200, "", "0"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  EXPECT_LE(backend.get_call(call_id).signaling_state().size(), 16384);
+}
+
+TEST_F(SipKeys, EvictedForkIsNotTakenForTheConnectedOne) {
+  forward(invite_);
+  for (int index = 0; index < 33; ++index)
+    forward(invite_.make_response(183, make_sdp(5000 + 2 * index), std::to_string(index)));
+  for (int index = 1; index < 32; ++index) forward(invite_.make_response(486, "", std::to_string(index)));
+  EXPECT_THAT(get_sdp(forward(invite_.make_response(200, "", "0"))), HasSubstr("has no answer"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(0, 0));
+}
+
+TEST_F(SipKeys, ForkThatHasTimedOutIsNotTakenForTheConnectedOne) {
+  forward(invite_);
+  forward(invite_.make_response(183, make_sdp(5000), "b"));
+  forward(invite_.make_response(183, make_sdp(6000), "c"));
+  forward(invite_.make_response(408, "", "b"));
+  forward(invite_.make_response(200, "", "b"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(0, 0));
+}
+
 }  // namespace
 }  // namespace pomona::test
