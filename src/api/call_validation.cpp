@@ -58,7 +58,7 @@ Result<> validate_opaque_leg(const proto::Call& call, int index) {
     return make_error("legs[{}].opaque: requires service.type bridge", index);
   if (get_leg(call, index ^ 1).opaque().media_type() != leg.opaque().media_type())
     return make_error("legs[{}].opaque: legs[{}] must be opaque too, with the same media type", index, index ^ 1);
-  if (index < kFirstExtraLegIndex && plays_media(call))
+  if (plays_media(call) && is_first_stream_opaque(call))
     return make_error("legs[{}]: playback and digits are impossible while the first stream is opaque", index);
   if (const std::string_view service = is_opaque_audio(leg) ? find_payload_service(call) : ""; !service.empty())
     return make_error("legs[{}]: {} is impossible for opaque audio, such as SRTP or a second stream", index, service);
@@ -117,6 +117,11 @@ std::string_view find_payload_service(const proto::Call& call) {
   const bool blocks_digits =
       call.has_controls() && (get_effective_blocks(call, 0).dtmf() || get_effective_blocks(call, 1).dtmf());
   return blocks_digits ? "blocking DTMF" : "";
+}
+
+bool is_first_stream_opaque(const proto::Call& call) {
+  return is_opaque(get_leg(call, 0)) || (std::ranges::none_of(call.legs(), &proto::Leg::has_remote) &&
+                                         std::ranges::any_of(call.extra_legs(), &proto::Leg::has_remote));
 }
 
 void remove_mismatched_candidates(proto::Call& call) {

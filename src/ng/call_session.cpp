@@ -116,7 +116,7 @@ void CallSession::connect_dialog(proto::Dialog& dialog, LegOrigins origins) {
     }
   }
   for (int index = 0; index < dialog.legs_size(); ++index) {
-    claims_[index] = assign_leg(call_, index, dialog.legs(index), origins[index % 2]);
+    claims_[index] = assign_leg(call_, index, dialog.legs(index), origins[index]);
   }
   for (int index = std::max(dialog.legs_size(), kFirstExtraLegIndex); index < get_leg_count(call_); ++index)
     get_mutable_leg(call_, index).Clear();

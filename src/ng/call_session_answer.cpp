@@ -34,9 +34,8 @@ Result<ForwardedMedia> CallSession::apply_answer(const SdpEvent& sdp) {
   }
   if (is_first_answer && event.stored_request != nullptr) supersede_requests(*dialog, *event.stored_request);
   LegOrigins origins = select_answer_origins(event, is_first_answer);
-  apply_zero_address(event.sender.get_to_party(), get_first_stream(offer.media(), offer.opaque_media()),
-                     origins[1 - answerer_index]);
-  apply_zero_address(event.sender.get_from_party(), get_first_stream(answer, opaque_streams), origins[answerer_index]);
+  apply_zero_addresses(event.sender.get_reverse(), offer.media(), offer.opaque_media(), origins);
+  apply_zero_addresses(event.sender, answer, opaque_streams, origins);
 
   const auto previous_legs = dialog->legs();
   Agreement agreement;

@@ -7,16 +7,17 @@
 namespace pomona::ng {
 
 // For a dialog whose exchange has just been completed.
-inline constexpr LegOrigins kNewLegs{LegOrigin::new_sdp, LegOrigin::new_sdp};
+inline constexpr LegOrigins kNewLegs = make_leg_origins(LegOrigin::new_sdp);
 // For a dialog that is connected with endpoints from earlier signaling.
-inline constexpr LegOrigins kAcceptedLegs{LegOrigin::earlier_sdp, LegOrigin::earlier_sdp};
-inline constexpr LegOrigins kRestoredLegs{LegOrigin::unchanged, LegOrigin::unchanged};
+inline constexpr LegOrigins kAcceptedLegs = make_leg_origins(LegOrigin::earlier_sdp);
+inline constexpr LegOrigins kRestoredLegs = make_leg_origins(LegOrigin::unchanged);
 
 // Returns the origins for the answer of `event`, before it is recorded in its dialog.
 LegOrigins select_answer_origins(const SipEvent& event, bool is_first_answer);
 
-// Records in `party` whether its `media` has the address 0.0.0.0, and adjusts the `origin` of its leg.
-void apply_zero_address(proto::Party& party, const proto::Media& media, LegOrigin& origin);
+// Records which streams of the from-party of `sender` have the address 0.0.0.0, and adjusts the origins of their legs.
+void apply_zero_addresses(DialogMatch sender, const proto::Media& audio, const sdp::Streams& opaque_streams,
+                          LegOrigins& origins);
 
 // Returns the unanswered re-offer of party `index` of `dialog`, or nullptr.
 const proto::Media* find_pending_offer(const proto::Dialog& dialog, int index);

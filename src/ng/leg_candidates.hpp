@@ -17,7 +17,14 @@ enum class LegOrigin : std::uint8_t {
   unchanged,
 };
 
-using LegOrigins = std::array<LegOrigin, kMaxLegCount>;
+// By the index of the leg.
+using LegOrigins = std::array<LegOrigin, kMaxTotalLegCount>;
+
+constexpr LegOrigins make_leg_origins(LegOrigin origin) {
+  LegOrigins origins{};
+  origins.fill(origin);
+  return origins;
+}
 
 // Replaces leg `index` of `call`, and returns its claim. It loses its candidate, unless it has no claim.
 std::optional<control::EndpointClaim> assign_leg(proto::Call& call, int index, proto::Leg leg, LegOrigin origin);

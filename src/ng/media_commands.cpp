@@ -2,6 +2,7 @@
 
 #include "api/call_record.hpp"
 #include "api/media_commands.hpp"
+#include "common/call_legs.hpp"
 
 namespace pomona::ng {
 namespace {
@@ -29,7 +30,9 @@ Result<std::optional<int>> select_party(const Command& command, const proto::Dia
   if (options.address) {
     return find_party(
         [&](int index) {
-          return call.legs(index).has_remote() && Ipv4Address{call.legs(index).remote().address()} == options.address;
+          while (index < get_leg_count(call) && !get_leg(call, index).has_remote()) index += 2;
+          const proto::Leg& leg = get_leg(call, index);
+          return leg.has_remote() && Ipv4Address{leg.remote().address()} == options.address;
         },
         "Failed to match address to any tag");
   }

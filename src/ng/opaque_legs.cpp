@@ -1,5 +1,6 @@
 #include "ng/opaque_legs.hpp"
 
+#include "api/call_validation.hpp"
 #include "common/call_legs.hpp"
 #include "common/media_controls.hpp"
 
@@ -89,7 +90,7 @@ bool revise_answered_legs(Legs& legs, const sdp::Streams& answer, int answerer_i
 }
 
 void stop_playing_if_opaque(proto::Call& call) {
-  if (!is_opaque(call.legs(0)) || !call.has_controls()) return;
+  if (!call.has_controls() || !api::is_first_stream_opaque(call)) return;
   for (proto::LegControls& leg : *call.mutable_controls()->mutable_legs()) {
     leg.clear_playback();
     leg.clear_digits();

@@ -56,5 +56,27 @@ TEST(ReplicatedTable, JournalWithALegWithoutPtimeMutesOnlyThatCall) {
   EXPECT_EQ(event.subject, table.get_table().find_rule(LegSlot{2})->get_id());
 }
 
+TEST(ReplicatedTable, AudioOnTheSecondPairSelectsTheIdleTimeout) {
+  const Config config{.virtual_endpoints = {.address_count = 1, .port_count = 128}};
+  DiscardedEffects effects;
+  ResponseQueue responses(config, effects);
+  ReplicatedTable table(config, responses);
+  proto::Call call;
+  call.set_id("a");
+  proto::PutRule state;
+  for (std::uint16_t index = 0; index < 2; ++index) {
+    proto::Leg& declined = *call.add_legs();
+    declined.mutable_codec()->set_clock_rate(8000);
+    declined.set_ptime_ms(20);
+    proto::Leg& accepted = *call.add_extra_legs();
+    accepted.mutable_opaque()->set_media_type("audio");
+    set_endpoint(*accepted.mutable_remote(), {Ipv4Address{300U + index}, 4000});
+  }
+  for (std::uint32_t slot = 0; slot < 4; ++slot) state.add_legs()->set_slot(slot);
+  table.put_rule(state, call);
+  EXPECT_EQ(std::get<dataplane::SetLeg>(table.get_transaction().dataplane_commands.back()).idle_timeout_s,
+            config.idle_timeout.count());
+}
+
 }  // namespace
 }  // namespace pomona::control

@@ -217,5 +217,31 @@ TEST_P(OpaqueStream, PatchReturnsAFaxCallToItsAudioFormats) {
   EXPECT_FALSE(rules::CallDescription(call).needs_engine);
 }
 
+TEST_P(OpaqueStream, EachStreamTakesItsEndpointWhateverTheFirstOneHas) {
+  const std::string secure = " RTP/SAVP 0;" + kKey + ";m=audio ";
+  const std::string held_audio = " RTP/AVP 0;c=IN IP4 0.0.0.0;m=video ";
+  for (int port = 6000;
+       const auto& [offer, answer] : std::vector<std::pair<std::string, std::string>>{
+           {"m=audio 4000" + secure + "4002 RTP/AVP 0", "m=audio 5000" + secure + "0 RTP/AVP 0"},
+           {"m=audio 4000" + held_audio + "4002 RTP/AVP 31", "m=audio 5002" + held_audio + "5000 RTP/AVP 31"}}) {
+    const std::string older_id = call_id = fmt::format("older-{}", port += 2);
+    cseq = 0;
+    exchange_streams("a", fmt::format("m=audio {} RTP/AVP 0", port), "m=audio 5000 RTP/AVP 0");
+    call_id = fmt::format("newer-{}", port);
+    cseq = 0;
+    exchange_streams("a", offer, answer);
+    EXPECT_TRUE(backend.find_record(older_id)->legs[1].is_detached) << answer;
+    EXPECT_FALSE(backend.find_record(call_id)->legs.at(3).is_detached) << answer;
+  }
+}
+
+TEST_P(OpaqueStream, DeclinedPlainAudioIsNotTheCallsAudio) {
+  exchange_streams("a", "m=audio 4000 RTP/SAVP 0;" + kKey + ";m=audio 4002 RTP/AVP 0",
+                   "m=audio 5000 RTP/SAVP 0;" + kKey + ";m=audio 0 RTP/AVP 0");
+  ASSERT_THAT(list_pairs(), ElementsAre("rtp 0 0", "audio 4000 5000"));
+  EXPECT_THAT(get_sdp(send_command("play DTMF", {"a"}, "", {{"code", "5"}})), HasSubstr("first stream is opaque"));
+  EXPECT_EQ(send_command("block media", {}, "", {{"address", "198.18.0.10"}}).at("result"), "ok");
+}
+
 }  // namespace
 }  // namespace pomona::test

@@ -17,9 +17,18 @@ std::unique_ptr<rules::RuleTable> create_table(const Config& config) {
       rules::TableConfig{config.virtual_endpoints.get_slot_count(), config.port_quarantine, config.tombstone_lifetime});
 }
 
+// Returns the first pair of legs that is audio and has an endpoint, or else the first pair.
+std::span<const rules::Leg> find_audio_legs(const rules::Rule& rule) {
+  const auto leg = std::ranges::find_if(
+      rule.legs, [](const rules::Leg& other) { return !other.may_be_silent && other.remote.is_specified(); });
+  const std::size_t index = leg - rule.legs.begin();
+  if (index < kMaxLegCount || index == rule.legs.size()) return rule.get_engine_legs();
+  return std::span(rule.legs).subspan(index - index % 2, 2);
+}
+
 std::chrono::seconds get_idle_timeout(const Config& config, const rules::Rule& rule) {
   if (rule.liveness == proto::LIVENESS_UNANSWERED) return config.get_answer_timeout();
-  const bool expects_media = !rule.is_ringing && std::ranges::all_of(rule.get_engine_legs(), [](const rules::Leg& leg) {
+  const bool expects_media = !rule.is_ringing && std::ranges::all_of(find_audio_legs(rule), [](const rules::Leg& leg) {
     return leg.direction == proto::SENDRECV && leg.remote.is_specified() && !leg.may_be_silent;
   });
   return expects_media || rule.liveness == proto::LIVENESS_MAY_HAVE_ENDED ? config.idle_timeout : config.hold_timeout;
