@@ -17,6 +17,19 @@ constexpr std::size_t kMaxStateSize = 81920;
 // The forks that have lost need not burden the rest of the call.
 constexpr std::size_t kAcceptedStateSize = 16384;
 
+bool is_repetition(const SipEvent& event, SipAction action) {
+  const bool is_revision = action == SipAction::revise_offer || action == SipAction::revise_answer;
+  return action == SipAction::repeat_offer || action == SipAction::repeat_answer || (is_revision && !event.is_new);
+}
+
+// Whether the SDP is the first one of a re-offer or of an answer. The forks of a first INVITE share its options.
+bool is_first_description(const SipEvent& event, SipAction action) {
+  const proto::Request::Phase phase = event.request.phase();
+  if (action == SipAction::record_offer) return event.is_in_dialog && phase == proto::Request::NO_OFFER;
+  return action == SipAction::apply_answer && phase != proto::Request::EARLY_ANSWERED &&
+         (event.is_in_dialog || event.is_new);
+}
+
 }  // namespace
 
 CallSession::CallSession(const std::string& call_id, std::chrono::sys_seconds creation_time) {
@@ -134,10 +147,14 @@ Result<CommandResult> CallSession::apply_command(const Command& command, sdp::De
   const bool is_complete = next_phase == proto::Request::COMPLETED || next_phase == proto::Request::LATE_COMPLETED;
   proto::Dialog* dialog = event->sender.dialog;
   CommandResult result{.warning = event->warning};
+  // A proxy sends its options with each copy of a message too, which must not undo a later command.
+  if (description != nullptr ? !is_repetition(*event, action) : !command.has_sdp()) {
+    const Options changed_options = history_.add_options(command.options);
+    apply_options(is_first_description(*event, action) ? command.options : changed_options);
+  }
   if (description != nullptr) {
     adds_party_ = !is_answered(*dialog) && event->message != SipMessage::acknowledgment &&
                   (command.has_sip_keys() || is_joining(*dialog));
-    apply_service_options(command.options);
     const OpaqueRestrictions restrictions(call_, command.options, group_admits_opaque_streams);
     Result<ForwardedMedia> forwarded =
         apply_description(action, {*event, *description, command.options, restrictions, !is_complete});
@@ -216,7 +233,7 @@ proto::Liveness CallSession::get_liveness(bool is_tentative) const {
   return call_.is_ringing() || has_accepted_dialog() ? proto::LIVENESS_KNOWN : proto::LIVENESS_MAY_BE_RINGING;
 }
 
-void CallSession::apply_service_options(const Options& options) {
+void CallSession::apply_options(const Options& options) {
   // The option of a re-INVITE does not end a pause.
   if (options.records) api::set_recording(call_, *options.records, call_.controls().pauses_recording());
   if (!options.recording_metadata.empty()) state_.set_recording_metadata(options.recording_metadata);
@@ -224,14 +241,13 @@ void CallSession::apply_service_options(const Options& options) {
     call_.mutable_service()->set_engine_parameters(api::is_recording_on(call_) ? state_.recording_metadata() : "");
   }
   if (options.requires_engine) call_.set_requires_engine(*options.requires_engine);
-}
-
-Result<proto::Call> CallSession::build_call(const Options& options) && {
-  apply_service_options(options);
   if (options.cost) call_.set_cost(*options.cost);
-  if (dialogs_.has_dialog(is_answered)) call_.clear_may_need_conversion();
   if (options.is_emergency) call_.set_is_emergency(true);
   if (options.shares_endpoints) state_.set_shares_endpoints(true);
+}
+
+Result<proto::Call> CallSession::build_call(bool is_tentative) && {
+  if (dialogs_.has_dialog(is_answered)) call_.clear_may_need_conversion();
   for (int index = 0; index < get_leg_count(call_); ++index)
     get_mutable_leg(call_, index).set_shares_endpoint(state_.shares_endpoints());
   const proto::Dialog& dialog = *get_connected_dialog();
@@ -239,7 +255,7 @@ Result<proto::Call> CallSession::build_call(const Options& options) && {
     set_offered_endpoint(call_, index, dialog.is_connected() ? find_pending_offer(dialog, index) : nullptr);
   }
   api::remove_mismatched_candidates(call_);
-  call_.set_liveness(get_liveness(options.is_tentative));
+  call_.set_liveness(get_liveness(is_tentative));
   state_.set_last_signal_time_ms(age_ / 1ms);
   const auto exceeds_limits = [this](std::size_t max_size) {
     return state_.dialogs_size() > kMaxDialogCount || state_.ByteSizeLong() > max_size;

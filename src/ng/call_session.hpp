@@ -58,8 +58,11 @@ class CallSession {
   Result<CommandResult> apply_command(const Command& command, sdp::Description* description,
                                       bool group_admits_opaque_streams = false);
 
-  // Applies the call-wide `options` and returns the description to commit.
-  Result<proto::Call> build_call(const Options& options) &&;
+  // Applies those of `options` that concern the whole call. apply_command does that by itself.
+  void apply_options(const Options& options);
+
+  // Returns the description to commit.
+  Result<proto::Call> build_call(bool is_tentative) &&;
 
  private:
   // An SDP of a command, and the event that it belongs to.
@@ -76,7 +79,6 @@ class CallSession {
   static ForwardedMedia forward_media(const SdpEvent& sdp, proto::Media media);
   // For an SDP that changes nothing.
   static ForwardedMedia repeat_media(const SdpEvent& sdp, proto::Media media);
-  void apply_service_options(const Options& options);
   Result<ForwardedMedia> apply_description(SipAction action, const SdpEvent& sdp);
   void connect_dialog(proto::Dialog& dialog, LegOrigins origins);
   // Applies what the event says about the first INVITE. Returns true if that changes the call.

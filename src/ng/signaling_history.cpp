@@ -1,6 +1,7 @@
 #include "ng/signaling_history.hpp"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 
 #include "common/keyed_hash.hpp"
 
@@ -38,6 +39,22 @@ bool add_hash(google::protobuf::RepeatedField<std::uint64_t>& hashes, std::uint6
 bool SignalingHistory::add_description(std::string_view sender_tag, std::string_view receiver_tag,
                                        std::string_view sdp) {
   return add_hash(*state_.mutable_description_hashes(), hash_fields({sender_tag, receiver_tag, sdp}));
+}
+
+Options SignalingHistory::add_options(Options options) {
+  auto& hashes = *state_.mutable_option_hashes();
+  const auto add_option = [&]<typename Value>(int index, Value& option) {
+    if (option == Value{}) return;
+    if (hashes.size() <= index) hashes.Resize(index + 1, 0);
+    const std::uint64_t hash = boost::hash<Value>()(option) + 1;
+    if (std::exchange(hashes[index], hash) == hash) option = {};
+  };
+  add_option(0, options.records);
+  add_option(1, options.recording_metadata);
+  add_option(2, options.requires_engine);
+  add_option(3, options.cost);
+  add_option(4, options.is_emergency);
+  return options;
 }
 
 void SignalingHistory::add_request(std::string_view via_branch) {

@@ -31,6 +31,10 @@ class SignalingHistory {
   // Returns their tombstone keys.
   std::vector<std::uint64_t> list_invite_keys(std::string_view call_id) const;
 
+  // Records the options that concern the whole call, and returns `options` without those whose value is the last
+  // recorded one. Another command may have changed their effect since.
+  Options add_options(Options options);
+
  private:
   proto::SignalingState& state_;
 };

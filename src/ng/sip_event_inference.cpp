@@ -62,14 +62,18 @@ class SipEventInference {
     const bool is_new = has_new_description || (!keys_.via_branch.empty() && !dialogs_.has_fork(keys_.via_branch));
     std::optional<DialogMatch> match = find_reoffer_dialog();
     if (!match) match = add_joining_dialog();
+    bool is_pending = false;
     if (match) {
       match = resolve_sender(*match);
+      const OfferTransaction& transaction = match->get_from_party().transaction();
+      is_pending = !has_new_description && transaction.state() == OfferTransaction::PENDING &&
+                   (is_known_request || transaction.via_branch().empty());
       record_reoffer(*match, proto::Offer(), keys_.via_branch);
       if (!is_current(*match->dialog) && is_new && !is_known_request) match->dialog->set_role(Dialog::JOINING);
     }
     const Result<DialogMatch> sender = match ? *match : record_initial_offer();
     if (!sender) return tl::make_unexpected(sender.error());
-    SipEvent event = make_event(SipMessage::request, Request::NO_OFFER, *sender);
+    SipEvent event = make_event(SipMessage::request, is_pending ? Request::OFFERED : Request::NO_OFFER, *sender);
     event.is_in_dialog = match.has_value();
     event.is_new = is_new;
     event.stored_offer = sender->get_from_party().mutable_transaction()->mutable_offer();

@@ -91,6 +91,7 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
     return make_error_reply(fmt::format("call-id: {:?} belongs to a call of the HTTP API", command_.call_id));
   }
   if (command_.has_sdp() && !options.refusal) return execute_description(std::move(session), record);
+  if (command_.is_media_command() || command_.is_recording_command()) session.apply_options(options);
   if (command_.is_media_command()) return execute_media_command(std::move(session), *record);
   if (command_.is_recording_command()) {
     proto::Call& call = session.get_mutable_call();
@@ -195,8 +196,7 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   if (const auto& offered = session.get_offered_call())
     offered_call = std::make_shared<rules::CallDescription>(*offered);
   const bool is_refused = command_.has_sdp() && command_.options.refusal;
-  Result<proto::Call> call =
-      is_refused ? std::move(session).build_call({}) : std::move(session).build_call(command_.options);
+  Result<proto::Call> call = std::move(session).build_call(command_.options.is_tentative && !is_refused);
   if (!call) return refuse_description(call.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
   if (record == nullptr) {

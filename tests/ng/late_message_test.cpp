@@ -143,5 +143,20 @@ TEST_F(LateMessage, FinalOfferMayReturnToTheSdpOfAnEarlierProvisionalOne) {
   EXPECT_FALSE(backend.is_leg_unconfirmed(call_id, 0));
 }
 
+TEST_F(Dialog, NoCopyUndoesAStopOfTheRecording) {
+  const std::vector<std::tuple<std::string, DialogKeys, std::uint32_t>> commands = {
+      {"offer", {"a", "", "invite"}, 4000},
+      {"answer", {"a", "b", "invite"}, 5000},
+      {"offer", {"a", "b", "reinvite"}, 4000},
+      {"answer", {"a", "b", "reinvite"}, 5000}};
+  for (const auto& [name, keys, port] : commands) {
+    for (const bool is_copy : {false, true}) {
+      send_command(name, keys, make_sdp(port), {{"record-call", "on"}});
+      EXPECT_NE(backend.get_call(call_id).service().record(), is_copy) << name << keys.via_branch;
+      send_command("stop recording");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace pomona::test

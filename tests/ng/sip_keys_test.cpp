@@ -410,5 +410,37 @@ TEST_F(SipKeys, ForkThatHasTimedOutIsNotTakenForTheConnectedOne) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(0, 0));
 }
 
+TEST_F(SipKeys, NoCopyUndoesARecordingCommand) {
+  const SipMessage reinvite = make_request("INVITE", 2, make_sdp(4000));
+  const SipMessage late_response = invite_without_sdp_.make_response(200, make_sdp(5000), "b");
+  const std::vector<std::vector<SipMessage>> flows = {
+      {invite_, invite_.make_response(183, make_sdp(5000), "b"), invite_.make_response(200, make_sdp(5000), "b"),
+       reinvite, reinvite.make_response(200, make_sdp(5000))},
+      {invite_without_sdp_.make_response(183, make_sdp(5000), "b"), late_response,
+       late_response.make_ack(invite_.sdp)}};
+  for (const bool is_on : {true, false}) {
+    const boost::json::array flags{is_on ? "record-call=on" : "record-call=off"};
+    for (const std::vector<SipMessage>& flow : flows) {
+      call_id += 'x';
+      for (std::size_t count = 1; count <= flow.size(); ++count) {
+        forward(flow[count - 1], flags);
+        send_command(is_on ? "stop recording" : "start recording");
+        for (const SipMessage& copy : std::span(flow).first(count)) {
+          forward(copy, flags);
+          EXPECT_NE(backend.get_call(call_id).service().record(), is_on) << count << copy.method << copy.status_code;
+        }
+      }
+    }
+  }
+}
+
+TEST_F(SipKeys, NewOfferStartsAStoppedRecording) {
+  forward(invite_, {"record-call"});
+  forward(invite_.make_response(200, make_sdp(5000), "b"));
+  send_command("stop recording");
+  forward(make_request("INVITE", 2, invite_.sdp), {"record-call"});
+  EXPECT_TRUE(backend.get_call(call_id).service().record());
+}
+
 }  // namespace
 }  // namespace pomona::test
