@@ -43,6 +43,8 @@ class Phone:
         self.remote_party = self.remote_target = self.via = ""
         self.routes: list[str] = []
         self.expects_declined_media = False
+        # Follows each message without a body in its datagram.
+        self.datagram_suffix = ""
         self.sequence_number = 0
         self.request = Message("")
         self.received_texts: set[str] = set()
@@ -63,7 +65,8 @@ class Phone:
         content_type = f"multipart/mixed;boundary={BOUNDARY}" if sdp.startswith("--") else "application/sdp"
         # Like some devices, this sends Content-Type with an empty body too.
         lines += [f"Contact: <{self.make_uri()}>", f"Content-Type: {content_type}"]
-        self.socket.send("\r\n".join([*lines, f"Content-Length: {len(sdp)}", "", sdp]).encode())
+        lines += [f"Content-Length: {len(sdp)}", "", sdp or self.datagram_suffix]
+        self.socket.send("\r\n".join(lines).encode())
 
     def send_request(self, method: str, sdp: str = "", continues_transaction: bool = False) -> None:
         """`continues_transaction` is for CANCEL, and for the ACK of a failure."""

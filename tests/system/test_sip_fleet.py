@@ -1,8 +1,10 @@
 """Calls between the SBCs of two groups, through one Kamailio."""
 
 import itertools
+import re
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 import pytest
 
@@ -117,3 +119,41 @@ def test_calls_go_to_the_next_group_while_one_is_down(fleet: Cluster) -> None:
         fleet.wait_for_standbys(group=1)
         wait_until(lambda: get_group(connect_call(*make_phones(fleet, *HOME_0_ADDRESSES))[0]) == 1,
                    "group 1 gets calls again")
+
+
+def test_one_worker_at_a_time_waits_for_a_group_that_stays_down(fleet: Cluster) -> None:
+    with run_kamailio(fleet, config_path=write_fleet_config(fleet, "0,1")):
+        caller, callee = connect_call_on_group(fleet, 1, *HOME_0_ADDRESSES)
+        for index in range(3):
+            fleet.apply_fault("kill", f"relay:{index}", "--group", "1")
+        end_dialog(caller, callee)
+        # The proxy forwards each BYE once its command has failed. So a BYE that a later one overtakes holds a worker.
+        pending_numbers: set[int] = set()
+        overtaken_numbers: set[int] = set()
+        callee.socket.settimeout(0.05)
+        deadline = time.monotonic() + 30
+        while len(overtaken_numbers - pending_numbers) < 2:
+            assert time.monotonic() < deadline, "the group has not got two further commands"
+            caller.send_request("BYE")
+            pending_numbers.add(caller.sequence_number)
+            with suppress(TimeoutError):
+                while True:
+                    number = int(re.findall(r"CSeq: (\d+)", callee.socket.recv(65535).decode())[0])
+                    pending_numbers.discard(number)
+                    waiting_numbers = {other for other in pending_numbers if other < number - 10}
+                    assert len(waiting_numbers) <= 1
+                    overtaken_numbers |= waiting_numbers
+
+
+def test_media_command_of_the_operators_script_goes_to_the_calls_group(fleet: Cluster) -> None:
+    config_path = write_fleet_config(fleet, "0,1")
+    relay_line = "    if (!route(POMONA_RELAY))"
+    config_path.write_text(config_path.read_text().replace(
+        relay_line, '    if (is_method("INFO")) block_dtmf("from-tag=$ft");\n' + relay_line))
+    with run_kamailio(fleet, config_path=config_path):
+        for group in GROUPS:
+            caller, callee = connect_call_on_group(fleet, group, *HOME_0_ADDRESSES)
+            caller.send_request("INFO")
+            callee.receive_request("INFO")
+            legs = fleet.call_api("GET", f"/v1/calls/{caller.call_id}", group=group)["legs"]
+            assert [leg.get("block_dtmf", False) for leg in legs] == [True, False]

@@ -146,6 +146,43 @@ def test_late_offer_keeps_its_priority_and_does_not_bypass_a_full_group(cluster:
     assert "m=audio 0 " in caller.receive_response(200).text
 
 
+@pytest.mark.parametrize("suffix", ["\r\n", "\0", " \r\n"])
+def test_bytes_after_a_message_without_a_body_are_no_sdp(cluster: Cluster, suffix: str) -> None:
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.datagram_suffix = callee.datagram_suffix = suffix
+    caller.start_call(callee.make_uri(), sdp="")
+    callee.receive_request("INVITE")
+    callee.send_response(180, sdp="\r\n")
+    caller.receive_response(180)
+    callee.send_response(200, callee.make_sdp())
+    caller.receive_response(200)
+    caller.send_request("ACK", caller.make_sdp())
+    callee.receive_request("ACK")
+    check_audio(caller, callee)
+    end_call(cluster, caller, callee)
+
+
+@pytest.mark.parametrize("first_part", ["", "--part\r\nContent-Type: application/isup\r\n\r\n\1\0\2\r\n"],
+                         ids=["text", "binary"])
+def test_message_with_two_sdp_parts_is_not_forwarded(cluster: Cluster, first_part: str) -> None:
+    def make_body(phone: Phone) -> str:
+        body = phone.make_multipart_body()
+        return first_part + body.removesuffix(LOCATION_PART) + "\r\n" + body
+
+    caller, callee = Phone(cluster), Phone(cluster)
+    caller.start_call(callee.make_uri(), make_body(caller))
+    caller.receive_response(503)
+
+    caller = Phone(cluster)
+    caller.start_call(callee.make_uri())
+    callee.receive_request("INVITE")
+    callee.send_response(183, make_body(callee))
+    callee.send_response(180)
+    assert caller.receive_message("SIP/2.0 18").text.startswith("SIP/2.0 180")
+    accept_invite(caller, callee)
+    check_audio(caller, callee)
+
+
 def test_multipart_bodies(cluster: Cluster) -> None:
     caller, callee = Phone(cluster), Phone(cluster)
     caller.start_call(callee.make_uri(), caller.make_multipart_body())
