@@ -45,7 +45,8 @@ set(CPACK_DEBIAN_POMONA_PACKAGE_NAME pomona)
 set(CPACK_DEBIAN_POMONA_DESCRIPTION "Carries live RTP calls through the failure of a relay or a media engine.")
 set(CPACK_DEBIAN_POMONA_PACKAGE_DEPENDS "adduser, openssl, procps")
 set(CPACK_DEBIAN_POMONA_PACKAGE_CONTROL_EXTRA
-  ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+  ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm
+  ${CMAKE_CURRENT_SOURCE_DIR}/debian/postrm)
 
 set(CPACK_DEBIAN_POMONA-ENGINE_PACKAGE_NAME pomona-engine)
 set(CPACK_DEBIAN_POMONA-ENGINE_DESCRIPTION "The media engine: bridges, transcodes, records and plays prompts.")

@@ -102,14 +102,19 @@ TlsIdentity create_certificate_authority() {
                           {NID_subject_key_identifier, "hash"}});
 }
 
-TlsIdentity issue_certificate(const TlsIdentity& authority, const std::string& host_name, Ipv4Address address) {
+TlsIdentity issue_certificate(const TlsIdentity& authority, const std::string& host_name, Ipv4Address address,
+                              const std::string& url_host) {
+  std::string names = fmt::format("IP:{},DNS:{}", to_string(address), host_name);
+  if (url_host != to_string(address) && url_host != host_name) {
+    names += fmt::format(",{}:{}", parse_ipv4_address(url_host) ? "IP" : "DNS", url_host);
+  }
   const Signer signer = parse_authority(authority);
   return create_identity(host_name, kServerLifetimeDays, &signer,
                          {{NID_basic_constraints, "critical,CA:FALSE"},
                           {NID_key_usage, "critical,digitalSignature"},
                           {NID_ext_key_usage, "serverAuth"},
                           {NID_authority_key_identifier, "keyid,issuer"},
-                          {NID_subject_alt_name, fmt::format("IP:{},DNS:{}", to_string(address), host_name)}});
+                          {NID_subject_alt_name, names}});
 }
 
 }  // namespace pomona::install

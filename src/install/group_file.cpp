@@ -72,12 +72,12 @@ Host read_host(const Table& table) {
 
 GroupFile read_group_file(const Table& root) {
   const Table credentials = root.get_table("credentials");
-  GroupFile file{.credentials = {credentials.get_string("cluster_secret", kRequired),
-                                 credentials.get_string("accepted_cluster_secret", ""),
-                                 credentials.get_string("api_token", kRequired),
-                                 credentials.get_string("monitoring_token", kRequired),
-                                 {credentials.get_string("ca_certificate", kRequired),
-                                  credentials.get_string("ca_key", kRequired)}}};
+  GroupFile file{
+      .credentials = {credentials.get_string("cluster_secret", kRequired),
+                      credentials.get_string("accepted_cluster_secret", ""),
+                      credentials.get_string("api_token", ""),
+                      credentials.get_string("monitoring_token", ""),
+                      {credentials.get_string("ca_certificate", kRequired), credentials.get_string("ca_key", "")}}};
   for (const char* service : {"relay", "witness", "engine", "agent"}) accept_service_table(root, service);
   const std::vector<Table> tables = root.get_tables("hosts");
   for (const Table& table : tables) {
@@ -138,9 +138,20 @@ relay = {{id = 0, port.interface = {media_interface}, media.address = {media_add
       fmt::arg("engine", format_optional_key("engine.media_address", group.engine_address)));
 }
 
+std::string remove_relay_credentials(const std::string& text) {
+  toml::table root = toml::parse(text);
+  for (const char* key : {"api_token", "monitoring_token", "ca_key"}) root["credentials"].as_table()->erase(key);
+  std::ostringstream stream;
+  stream << "# The group file, without the credentials that only a relay needs. Make changes on a relay's host.\n\n"
+         << toml::toml_formatter(root, toml::format_flags::allow_multi_line_strings) << '\n';
+  return stream.str();
+}
+
 Result<GroupFile> parse_group_file(const std::string& text, const std::filesystem::path& source_path) {
   Result<GroupFile> file = config::read_text(text, source_path, read_group_file);
-  if (file) file->text = text;
+  if (!file) return file;
+  file->text = text;
+  file->group = toml::parse(text)["relay"]["group"].value_or(0);
   return file;
 }
 

@@ -15,6 +15,7 @@ struct Credentials {
   std::string cluster_secret;
   // Empty except during a rotation.
   std::string accepted_cluster_secret;
+  // These two and the authority's key are empty in the copy that a host without a relay keeps.
   std::string api_token;
   std::string monitoring_token;
   TlsIdentity authority;
@@ -31,6 +32,8 @@ struct GroupFile {
   std::string text;
   Credentials credentials;
   std::vector<Host> hosts;
+  // The value of relay.group.
+  std::int64_t group = 0;
 };
 
 // The options of `pomona init`. The optional ones may be empty.
@@ -49,6 +52,8 @@ struct NewGroup {
 
 // Returns the text of a group of one host, with new credentials.
 std::string format_new_group(const NewGroup& group);
+// Returns `text`, which has passed parse_group_file, without the credentials that only a relay needs.
+std::string remove_relay_credentials(const std::string& text);
 // The error lists every mistake.
 Result<GroupFile> parse_group_file(const std::string& text, const std::filesystem::path& source_path);
 

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "engine/shard_set.hpp"
+#include "net/http_client.hpp"
 
 namespace pomona::install {
 namespace {
@@ -176,7 +177,13 @@ HostFiles generate_host_files(const GroupFile& group, std::size_t host_index, st
     const toml::table relay = builder.build_relay(host_index);
     add_service("relay", relay);
     const Host& host = group.hosts[host_index];
-    const TlsIdentity identity = issue_certificate(credentials.authority, host.name, host.address);
+    if (credentials.api_token.empty() || credentials.monitoring_token.empty() || credentials.authority.key.empty()) {
+      throw std::runtime_error(
+          "credentials: a relay needs api_token, monitoring_token and ca_key; take the group file from a relay's host");
+    }
+    // The check of the relay's file reports an invalid URL.
+    const std::string url_host = net::parse_url(get_api_url(relay)).value_or(net::Url{.host = host.name}).host;
+    const TlsIdentity identity = issue_certificate(credentials.authority, host.name, host.address, url_host);
     const toml::table client{{"url", get_api_url(relay)}, {"token_file", "api.token"}, {"ca_file", "ca.crt"}};
     files.contents.insert({{"api.token", credentials.api_token + '\n'},
                            {"monitoring.token", credentials.monitoring_token + '\n'},

@@ -1,11 +1,13 @@
 #include "install/installer.hpp"
 
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 
 #include "common/cpus.hpp"
 #include "install/host_files.hpp"
 #include "install/staging_directory.hpp"
 #include "port/host_addresses.hpp"
+#include "witness/file_io.hpp"
 
 namespace pomona::install {
 namespace {
@@ -42,6 +44,12 @@ void check_ownership(const GroupFile& group, const HostFiles& files, const Insta
   });
   if (current && current->credentials.authority.certificate != group.credentials.authority.certificate) {
     throw_error("{} belongs to another group: its credentials.ca_certificate differs", group_path.string());
+  }
+  if (current && current->group != group.group) {
+    throw_error(
+        "{} belongs to another group: its relay.group is {}, and that of the new file {}. To move this host, "
+        "stop its services and empty that directory first",
+        group_path.string(), current->group, group.group);
   }
   for (const auto& [name, content] : files.contents) {
     const fs::path path = options.directory / name;
@@ -80,8 +88,27 @@ ClusterSecret load_secret(const fs::path& secret_path) {
   return ClusterSecret(std::move(values));
 }
 
+// This file exists while `service` may run with the settings of an earlier installation.
+std::string format_restart_file_name(const std::string& service) { return service + ".needs-restart"; }
+
+// Restarting the relays one at a time with such a change would split the group.
+void check_rolling_change(const fs::path& current_path, const fs::path& next_path) {
+  const Result<relay::RelayConfig> current = relay::load_relay_config(current_path);
+  const relay::RelayConfig next = get_value_or_throw(relay::load_relay_config(next_path));
+  if (current && (current->failover.group != next.failover.group ||
+                  current->control.virtual_endpoints != next.control.virtual_endpoints)) {
+    throw_error(
+        "pomona-relay: a change of group or virtual_endpoints interrupts all calls, and cannot be made on one host at "
+        "a "
+        "time. Stop all relays and witnesses first, and follow the section [virtual_endpoints] of configuration.md");
+  }
+}
+
 // Returns why SIGHUP cannot take `service` from the first file to the second.
 Result<> check_reload(const std::string& service, const fs::path& current_path, const fs::path& next_path) {
+  if (fs::exists(current_path.parent_path() / format_restart_file_name(service))) {
+    return make_error("an earlier `pomona join --restart` has ended before this service's restart");
+  }
   if (service == "relay") {
     return relay::load_relay_config(current_path).and_then([&](const relay::RelayConfig& current) {
       return relay::check_reloadable(current, get_value_or_throw(relay::load_relay_config(next_path)));
@@ -103,9 +130,12 @@ Action plan_service(const std::string& service, const StagingDirectory& staging,
   Action action = Action::start;
   if (is_running) {
     // Not even a restart may skip a step, because the other hosts would refuse this one.
-    get_value_or_throw(
-        load_secret(options.directory / kSecretFileName).check_rotation(load_secret(staging.get_path(kSecretFileName))),
-        "credentials");
+    const Result<> rotation =
+        load_secret(options.directory / kSecretFileName).check_rotation(load_secret(staging.get_path(kSecretFileName)));
+    if (!rotation) {
+      throw_error("credentials: {}. If this host has missed a rotation, stop its services first", rotation.error());
+    }
+    if (service == "relay") check_rolling_change(options.directory / name, staging.get_path(name));
     const Result<> reload = check_reload(service, options.directory / name, staging.get_path(name));
     if (!reload && !options.allows_restart) {
       throw_error("pomona-{}: {}. Run `pomona join --restart`, on one host at a time", service, reload.error());
@@ -149,7 +179,8 @@ void install_group(const GroupFile& group, const InstallOptions& options) {
   check_ownership(group, files, options);
 
   // It is first, so that `pomona join` can complete an interrupted installation.
-  staging.add_file(std::string(kGroupFileName), group.text, 0600);
+  const bool has_relay = std::ranges::count(files.services, "relay") > 0;
+  staging.add_file(std::string(kGroupFileName), has_relay ? group.text : remove_relay_credentials(group.text), 0600);
   stage_files(files, staging);
   std::vector<std::pair<std::string, Action>> actions;
   actions.reserve(files.services.size());
@@ -158,11 +189,18 @@ void install_group(const GroupFile& group, const InstallOptions& options) {
 
   const bool has_ended_rotation =
       group.credentials.accepted_cluster_secret.empty() && fs::exists(options.directory / kGroupFileName);
+  for (const auto& [service, action] : actions) {
+    if (action != Action::restart) continue;
+    witness::open_file(options.directory / format_restart_file_name(service), O_WRONLY | O_CREAT);
+  }
   staging.commit_files();
   if (has_ended_rotation) fs::remove(options.directory / kAcceptedSecretFileName);
   fmt::print("Wrote the files of {} to {}.\n", group.hosts[host_index].name, options.directory.string());
   if (!options.run_systemctl) return;
-  for (const auto& [service, action] : actions) apply_action(action, "pomona-" + service, options.run_systemctl);
+  for (const auto& [service, action] : actions) {
+    apply_action(action, "pomona-" + service, options.run_systemctl);
+    fs::remove(options.directory / format_restart_file_name(service));
+  }
 }
 
 }  // namespace pomona::install

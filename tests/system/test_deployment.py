@@ -317,12 +317,21 @@ def check_changes_of_the_group_file(host: Machine) -> None:
 
     relay_pid, engine_pid = list_pids()
     for edit, options, expected_error in [
-            ('s/^cluster_secret = "/&x/', "--restart", "credentials: "),
+            ('s/^cluster_secret = "/&x/', "--restart", "If this host has missed a rotation"),
+            ("s/^group = 0/&\\nvirtual_endpoints.address_count = 17/", "--restart", "Stop all relays and witnesses"),
             ("s/^group = 0/&\\nrecords.max_size_mib = 9/", "", "a change of records needs a restart")]:
         output = host.run_script(f"sed '{edit}' /etc/pomona/group.toml >next.toml; ! pomona join {options} next.toml")
         assert expected_error in output and list_pids() == [relay_pid, engine_pid]
     assert "pomona-relay: restarted\npomona-engine: reloaded" in host.run_script("pomona join --restart next.toml")
     assert [pid in list_pids() for pid in (relay_pid, engine_pid)] == [False, True]
+
+    # A masked unit keeps running, and its restart fails.
+    host.run_script("sed -i 's/max_size_mib = 9/max_size_mib = 10/' next.toml; systemctl mask --runtime pomona-relay")
+    assert "cannot restart" in host.run_script("! pomona join --restart next.toml")
+    host.run_script("systemctl unmask --runtime pomona-relay")
+    assert "has ended before this service's restart" in host.run_script("! pomona join")
+    assert "pomona-relay: restarted" in host.run_script("pomona join --restart")
+    assert "pomona-relay: reloaded" in host.run_script("pomona join")
 
 
 def test_first_call_takes_ten_commands() -> None:
@@ -362,6 +371,9 @@ def test_guide_leads_to_a_call_that_survives_a_failover(boot_machines: Callable[
     host.run_script("dpkg --install pomona_*.deb")
     assert host.run_script("pidof pomona") == pids, "an upgrade restarts nothing"
     host.run_script("dpkg --remove pomona; test -f /etc/pomona/cluster.secret; ! pidof pomona")
+    assert "voter" in host.run_script("ls /var/lib/pomona-relay")
+    host.run_script("dpkg --purge pomona; test ! -e /etc/pomona")
+    assert not re.search("voter|journal", host.run_script("ls /var/lib/pomona-relay"))
 
 
 def test_packaged_demo_passes_without_root(boot_machines: Callable[..., Machines]) -> None:

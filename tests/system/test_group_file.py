@@ -72,6 +72,14 @@ def test_init_writes_private_files_and_a_valid_certificate(directory: Path) -> N
                     "-verify_hostname", "host-0", "-CAfile", "ca.crt", "host.crt"], cwd=directory, check=True)
 
 
+@pytest.mark.parametrize("key, option", [('api.listen = "127.0.0.9:8400"', ["-verify_ip", "127.0.0.9"]),
+                                         ('api.url = "https://api.test:8400"', ["-verify_hostname", "api.test"])])
+def test_certificate_names_the_host_of_the_api_url(directory: Path, key: str, option: list[str]) -> None:
+    edit_file(directory / "group.toml", "{id = 0, port", f"{{id = 0, {key}, port")
+    join_group(directory)
+    subprocess.run(["openssl", "verify", *option, "-CAfile", "ca.crt", "host.crt"], cwd=directory, check=True)
+
+
 def test_init_overwrites_nothing(directory: Path, tmp_path: Path) -> None:
     check_refusal(directory, "group.toml exists", *INIT_ARGUMENTS)
     (other_directory := tmp_path / "other").mkdir()
@@ -101,7 +109,14 @@ def test_witness_gets_only_the_cluster_secret(directory: Path, tmp_path: Path) -
     join_group(witness_directory, path)
     files = read_files(witness_directory)
     assert set(files) == {"group.toml", "cluster.secret", "witness.toml"}
-    assert files["group.toml"] == path.read_text()
+    expected = tomllib.loads(path.read_text())
+    for key in "api_token", "monitoring_token", "ca_key":
+        del expected["credentials"][key]
+    assert tomllib.loads(files["group.toml"]) == expected
+    join_group(witness_directory)
+    assert read_files(witness_directory) == files
+    path.write_text(files["group.toml"].replace("127.0.0.20", "192.0.2.20").replace("192.0.2.10", "127.0.0.1"))
+    check_refusal(directory, "take the group file from a relay's host", "join", path)
     assert tomllib.loads(files["witness.toml"])["witness"] == {"listen": ["127.0.0.20:7300", "198.51.100.40:7300"]}
 
 
@@ -151,6 +166,12 @@ def test_check_config_leaves_the_directory_as_it_was(directory: Path) -> None:
 def test_join_refuses_the_file_of_another_group(directory: Path, tmp_path: Path) -> None:
     assert run_pomona(*INIT_ARGUMENTS, "--directory", tmp_path).returncode == 0
     check_refusal(directory, "belongs to another group", "join", tmp_path / "group.toml")
+
+
+def test_join_refuses_the_file_of_another_group_of_the_fleet(directory: Path, tmp_path: Path) -> None:
+    text = (directory / "group.toml").read_text().replace("group = 7", "group = 8").replace("id = 7", "id = 8")
+    (tmp_path / "other.toml").write_text(text)
+    check_refusal(directory, "its relay.group is 7", "join", tmp_path / "other.toml")
 
 
 @pytest.mark.parametrize("change, expected_fault", [
