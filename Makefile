@@ -44,8 +44,10 @@ system-test: test-dependencies build previous-release
 	POMONA_BIN_DIRECTORY=$(BUILD_DIRECTORY)/bin PYTHONPATH=tests/support $(PYTHON) -m pytest -ra --durations=5 \
 	  -p host_contention tests/system tests/audit
 
+# Releases 0.2.0 and 0.3.0, for the upgrade tests.
 previous-release: dependencies
-	tools/build-previous-release $(BUILD_DIRECTORY)/previous-release
+	tools/build-previous-release $(BUILD_DIRECTORY)/previous-release be5dbd4 pomona pomona-lab
+	tools/build-previous-release $(BUILD_DIRECTORY)/release-0.3.0 a9708fcf pomona pomona-engine pomona-lab
 
 mutation-test: dependencies
 	tools/check_mutations.py $(BUILD_DIRECTORY)/mutations
