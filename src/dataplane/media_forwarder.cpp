@@ -210,8 +210,7 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
 // A blocked packet counts as received, so that the leg's statistics show no loss.
 [[gnu::noinline]] bool MediaForwarder::drop_blocked_rtp(const MediaFrame& frame, Leg& leg) {
   const packet::RtpPacket rtp = *packet::parse_rtp(frame.media);
-  const PayloadClass payload_class = leg.remote_payload_types.get_class(rtp.header.payload_type);
-  if (!legs_.get_blocker().is_blocked(frame.slot, rtp, payload_class, context_.now)) return false;
+  if (!legs_.get_blocker().is_blocked(frame.slot, rtp, leg.remote_payload_types, context_.now)) return false;
   record_rtp(frame, leg, rtp.header);
   context_.count_drop(DropReason::blocked);
   return true;

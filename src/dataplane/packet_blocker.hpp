@@ -10,7 +10,8 @@ namespace pomona::dataplane {
 
 // Applies SetLeg::filter to one worker's legs. Few legs have one, so this state is not in Leg.
 //
-// A digit that has begun during a block stays blocked after it, because each of its packets names its key.
+// A digit that has begun during a block stays blocked after it, because each of its packets names its key. So does a
+// later packet of redundant audio that repeats it, or blocked audio.
 class PacketBlocker {
  public:
   // Returns whether the leg's packets must be passed to is_blocked, which is so from its first filter on.
@@ -19,16 +20,20 @@ class PacketBlocker {
 
   // Returns whether is_blocked can be true for a packet of `audio_type`.
   bool may_block(LegSlot slot, std::uint8_t audio_type) const;
-  // `payload_class` is that of the packet's payload type.
-  bool is_blocked(LegSlot slot, const packet::RtpPacket& rtp, PayloadClass payload_class, TimePoint now);
+  bool is_blocked(LegSlot slot, const packet::RtpPacket& rtp, const PayloadTypeTable& payload_types, TimePoint now);
 
  private:
   struct BlockedDigit {
     Ssrc ssrc{};
     std::uint32_t timestamp = 0;
-    std::uint8_t code = 0;
-    // Of its latest packet.
+    // Both are of its latest packet.
+    packet::TelephoneEvent event;
     TimePoint time;
+
+    // Returns whether `next`, which has `header`, is of this segment of the digit or starts the next one (RFC
+    // 4733, 2.5.1.3).
+    bool is_continued_by(const packet::RtpHeader& header, const packet::TelephoneEvent& next,
+                         std::uint32_t clock_rate) const;
   };
 
   struct Entry {

@@ -35,12 +35,15 @@ LegDescription decode_opaque_leg(const proto::Leg& leg) {
   // Admission counts these intervals between packets.
   constexpr std::uint16_t kVideoIntervalMs = 3;
   constexpr std::uint16_t kOtherIntervalMs = 20;
+  // For UDPTL, rtcp_mux only says that it has no second port. Its sequence number can look like the type of RTCP.
+  const proto::OpaqueStream& stream = leg.opaque();
+  const bool is_udptl = stream.protocol().empty() ? stream.media_type() == "image" : stream.protocol() == "UDPTL";
   return {.remote = to_endpoint(leg.remote()),
           .remote_rtcp = decode_rtcp_endpoint(leg),
-          .ptime_ms = leg.opaque().media_type() == "video" ? kVideoIntervalMs : kOtherIntervalMs,
+          .ptime_ms = stream.media_type() == "video" ? kVideoIntervalMs : kOtherIntervalMs,
           .direction = static_cast<std::uint8_t>(leg.direction()),
           .shares_endpoint = leg.shares_endpoint(),
-          .rtcp_mux = leg.rtcp_mux(),
+          .rtcp_mux = leg.rtcp_mux() && !is_udptl,
           .is_opaque = true,
           .may_be_silent = !is_opaque_audio(leg)};
 }

@@ -41,7 +41,8 @@ std::optional<OutputFormat> to_output_format(const PayloadFormat* format) {
 bool keeps_payload_types(const PayloadFormats& sent, const PayloadFormats& accepted) {
   return std::ranges::all_of(sent, [&](const PayloadFormat& format) {
     const PayloadFormat* const match = accepted.find_same_encoding(format);
-    return !is_voice_codec(format) || (match != nullptr && match->payload_type == format.payload_type);
+    return match != nullptr ? match->payload_type == format.payload_type || has_name(format, {"red"})
+                            : !is_voice_codec(format) && !is_telephone_event(format);
   });
 }
 
@@ -53,9 +54,7 @@ Route make_companion_route(const PayloadFormat& format, const PayloadFormats& se
     if (!route.output) route.output = to_output_format(accepted.find_telephone_event(format.clock_rate));
   } else if (has_name(format, {"red"})) {
     route.type = Route::Type::redundancy;
-    if (!keeps_payload_types(sent, accepted) ||
-        (sent.find_format(is_telephone_event) && !accepted.find_format(is_telephone_event)))
-      route.output.reset();
+    if (!keeps_payload_types(sent, accepted)) route.output.reset();
   }
   route.is_stateless = route.output && !route.changes_clock();
   return route;

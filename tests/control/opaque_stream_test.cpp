@@ -42,6 +42,21 @@ TEST_F(OpaqueRuleTest, AddedStreamBypassesTheEngineAndIsReplicated) {
   }
 }
 
+TEST_F(OpaqueRuleTest, OnlyStreamsOnRtpHaveMultiplexedRtcp) {
+  proto::Call call = add_stream(add_stream(add_stream(describe_bridge(), 1, "image"), 2, "image"), 3, "image");
+  for (int index = 2; index < 8; ++index) {
+    get_mutable_leg(call, index).set_rtcp_mux(true);
+    get_mutable_leg(call, index).mutable_opaque()->set_protocol(std::array{"", "", "UDPTL", "RTP/AVP"}.at(index / 2));
+  }
+  execute_request(CreateCall{call});
+  for (int index = 2; index < 8; ++index) {
+    EXPECT_EQ(get_flow(index).rtcp_mux, index >= 6) << index;
+    if (index < 6) {
+      EXPECT_FALSE(get_flow(index).remote_rtcp.is_specified());
+    }
+  }
+}
+
 TEST_F(OpaqueRuleTest, RemovedStreamKeepsItsPortsUntilTheCallEnds) {
   const std::size_t free_count = get_table().get_slots().get_free_count();
   const Endpoint local =

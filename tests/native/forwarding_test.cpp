@@ -236,6 +236,15 @@ TEST_F(ForwardingTest, PassesRedundancyOrItsPrimaryBlock) {
   EXPECT_THAT(list_rtp().at(0).payload, ElementsAre(0xaa, 0xaa));
 }
 
+TEST_F(ForwardingTest, RedundantBlockWithAnotherPayloadTypeAtTheReceiverIsRenumbered) {
+  for (const char* name : {"telephone-event", "CN"}) {
+    start_bridge(make_leg_with({make_format("PCMU"), make_format("red", 99), make_format(name, 97)}),
+                 make_leg_with({make_format("PCMU"), make_format("red", 99), make_format(name, 98)}));
+    send_rtp(99, Buffer{97, 7, 10, 0, 160});
+    EXPECT_EQ(list_rtp().at(0).header.payload_type, 98) << name;
+  }
+}
+
 TEST_F(ForwardingTest, ForwardsRtcpWithTimestampAndJitterOnTheReceiversClock) {
   const auto make_report = [](std::uint32_t report_timestamp, std::uint32_t jitter) {
     Buffer bytes(52);
