@@ -51,9 +51,7 @@ TEST_F(OpaqueRuleTest, OnlyStreamsOnRtpHaveMultiplexedRtcp) {
   execute_request(CreateCall{call});
   for (int index = 2; index < 8; ++index) {
     EXPECT_EQ(get_flow(index).rtcp_mux, index >= 6) << index;
-    if (index < 6) {
-      EXPECT_FALSE(get_flow(index).remote_rtcp.is_specified());
-    }
+    EXPECT_EQ(get_flow(index).remote_rtcp, get_flow(index).remote) << index;
   }
 }
 
