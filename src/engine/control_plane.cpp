@@ -32,8 +32,9 @@ void ControlPlane::handle_tick(TimePoint now, Effects& effects) {
     }
   }
   for (const auto& [id, group] : config_.groups) {
-    if (groups_.contains(id)) continue;
-    groups_.emplace(id, Group{Membership(config_, id, run_id_, Incarnation{generate_identifier()}, effects)});
+    if (!groups_.contains(id)) {
+      groups_.emplace(id, Group{Membership(config_, id, run_id_, Incarnation{generate_identifier()}, effects)});
+    }
     groups_.at(id).membership.set_relays(group.relays, effects);
   }
   update_offers(effects);
@@ -58,7 +59,6 @@ void ControlPlane::set_groups(GroupTable groups, TimePoint now, Effects& effects
   shares_ = divide_capacity(usable_capacity_, config_.groups);
   for (auto& [id, group] : groups_) {
     if (config_.groups.contains(id)) {
-      group.membership.set_relays(config_.groups.at(id).relays, effects);
       group.leave_deadline.reset();
     } else if (!group.leave_deadline) {
       group.leave_deadline = now + config_.leave_timeout;

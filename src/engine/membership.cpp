@@ -53,15 +53,18 @@ Membership::Membership(const Config& config, GroupId group, std::uint64_t run_id
 }
 
 void Membership::set_relays(const std::vector<Endpoint>& relays, Effects& effects) {
-  for (const Endpoint& relay : relays_) {
-    if (std::ranges::count(relays, relay) != 0) continue;
+  const bool keeps_a_relay = std::ranges::find_first_of(relays_, relays) != relays_.end();
+  std::erase_if(relays_, [&](Endpoint relay) {
+    if (std::ranges::count(relays, relay) != 0 || (keeps_a_relay && connected_relays_.contains(relay))) return false;
     effects.relay_effects.push_back({{group_, relay}, Disconnect{}});
     handle_disconnected(relay);
-  }
+    return true;
+  });
   for (const Endpoint& relay : relays) {
-    if (std::ranges::count(relays_, relay) == 0) effects.relay_effects.push_back({{group_, relay}, Dial{}});
+    if (std::ranges::count(relays_, relay) != 0) continue;
+    effects.relay_effects.push_back({{group_, relay}, Dial{}});
+    relays_.push_back(relay);
   }
-  relays_ = relays;
 }
 
 void Membership::detach(Effects& effects) {
@@ -70,10 +73,12 @@ void Membership::detach(Effects& effects) {
 }
 
 void Membership::handle_connected(Endpoint relay, Effects& effects) {
+  connected_relays_.insert(relay);
   *add_message(relay, effects).mutable_registration() = registration_;
 }
 
 void Membership::handle_disconnected(Endpoint relay) {
+  connected_relays_.erase(relay);
   if (active_relay_ == relay) active_relay_.reset();
 }
 

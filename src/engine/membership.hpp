@@ -20,7 +20,8 @@ class Membership {
   // Dials no relay until set_relays.
   Membership(const Config& config, GroupId group, std::uint64_t run_id, Incarnation incarnation, Effects& effects);
 
-  // Dials the `relays` that are new and disconnects from those that are no longer listed.
+  // Dials the `relays` that are new and stops dialing the others. A removed relay may be the active until the voters
+  // have changed, so it keeps an open link, unless all relays are replaced. Call it again to end the closed ones.
   void set_relays(const std::vector<Endpoint>& relays, Effects& effects);
   // Disconnects and stops all sessions. Only the destructor may follow.
   void detach(Effects& effects);
@@ -60,7 +61,9 @@ class Membership {
   GroupId group_;
   std::function<bool(const proto::Call&)> can_refuse_;
   proto::Register registration_;
+  // Those that are dialed, and those of them that have an open link.
   std::vector<Endpoint> relays_;
+  std::set<Endpoint> connected_relays_;
   std::optional<Endpoint> active_relay_;
   Epoch epoch_{};
   ClockTracker clock_tracker_;

@@ -206,6 +206,23 @@ TEST_F(ControlPlaneTest, KeepsTheCallsOfAGroupThatIsRestoredWhileLeaving) {
   EXPECT_THAT(request_inventory(kActive, 1).pin_tokens(), ElementsAre(5));
 }
 
+TEST_F(ControlPlaneTest, ServesARemovedRelayUntilItsLinkCloses) {
+  set_groups({{kActive.group, {{kStandby.endpoint}}}});
+  advance_time(1min);
+  ASSERT_TRUE(connections.contains(kActive));
+  send_message(kActive, make_session(5));
+  plane.handle_disconnected(kActive);
+  advance_time(1s);
+  EXPECT_FALSE(connections.contains(kActive));
+  EXPECT_THAT(request_inventory(kStandby, 2).pin_tokens(), ElementsAre(5));
+}
+
+TEST_F(ControlPlaneTest, DisconnectsAtOnceIfAllRelaysAreReplaced) {
+  set_groups({{kActive.group, {{kOtherActive.endpoint}}}});
+  EXPECT_FALSE(connections.contains(kActive));
+  EXPECT_FALSE(connections.contains(kStandby));
+}
+
 TEST_F(ControlPlaneTest, IdleEngineKeepsItsOnlyMembershipDuringAnOutageOfTheRelays) {
   const std::uint64_t incarnation = connections.at(kActive).registration.incarnation();
   plane.handle_disconnected(kActive);
