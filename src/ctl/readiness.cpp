@@ -17,7 +17,8 @@ Result<> check_readiness(const ReadinessOptions& options, const json::value& sta
   }
   const json::array unhealthy_standbys = get_optional_array(status, "unhealthy_standbys");
   if (standby_count < options.min_standby_count + unhealthy_standbys.size()) {
-    return make_error("the standbys {} could not forward media", json::serialize(unhealthy_standbys));
+    return make_error("the standbys {} could not forward media, or lack the voters for a takeover",
+                      json::serialize(unhealthy_standbys));
   }
   if (engine_count < options.min_engine_count) {
     return make_error("{} engines are up, expected {}", engine_count, options.min_engine_count);
@@ -26,9 +27,19 @@ Result<> check_readiness(const ReadinessOptions& options, const json::value& sta
     return std::ranges::count_if(get_optional_array(status, "voters"),
                                  [&](const json::value& voter) { return voter.at("state").as_string() == state; });
   };
-  if (count_voters("joining") > 0) return make_error("{} voters have yet to get a vote", count_voters("joining"));
+  const auto has_caught_up = [](const json::value& voter) {
+    const json::value* is_listed = voter.as_object().if_contains("listed");
+    return voter.at("state").as_string() == "joining" && is_listed != nullptr && is_listed->as_bool();
+  };
+  // A group does not grow from one voter to two, so the second gets its vote only together with the third.
+  const bool awaits_third_voter = count_voters("voting") == 1 && count_voters("joining") == 1 &&
+                                  count_voters("unreachable") > 0 &&
+                                  std::ranges::any_of(get_optional_array(status, "voters"), has_caught_up);
+  if (count_voters("joining") > 0 && !awaits_third_voter) {
+    return make_error("{} voters have yet to get a vote", count_voters("joining"));
+  }
   if (count_voters("disk_failed") > 0) {
-    return make_error("{} voters cannot store their votes", count_voters("disk_failed"));
+    return make_error("{} voters cannot store their votes or journals", count_voters("disk_failed"));
   }
   if (count_voters("voting") < options.min_voter_count) {
     return make_error("{} voters are voting, expected {}", count_voters("voting"), options.min_voter_count);

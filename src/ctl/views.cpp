@@ -225,7 +225,8 @@ std::string format_status(const json::value& status) {
                                                                     {"STATE", "/state"},
                                                                     {"CONTROL", "/control_reachable"},
                                                                     {"MEDIA", "/media_reachable"},
-                                                                    {"ROUND_TRIP_MS", "/round_trip_ms"}});
+                                                                    {"ROUND_TRIP_MS", "/round_trip_ms"},
+                                                                    {"LISTED", "/listed"}});
   if (status.at("failovers").as_array().empty()) return text;
   return text + '\n' +
          format_list(status.at("failovers"), {{"TIME", "/time"},

@@ -295,6 +295,17 @@ TEST(CtlStatus, VoterCountsOnlyOnceItHasTheLog) {
   EXPECT_TRUE(ctl::check_readiness(options, status));
 }
 
+TEST(CtlStatus, SecondVoterOfARecoveredGroupIsReadyOnceItHasTheLog) {
+  boost::json::value status = boost::json::parse(R"({"standbys": [], "engines": [], "feature_level": 1, "voters": [
+      {"state": "joining", "listed": false}, {"state": "voting", "listed": true}, {"state": "unreachable"}]})");
+  const ctl::ReadinessOptions options{.min_standby_count = 0, .min_engine_count = 0};
+  EXPECT_FALSE(ctl::check_readiness(options, status));
+  status.at_pointer("/voters/0/listed") = true;
+  EXPECT_TRUE(ctl::check_readiness(options, status));
+  status.at_pointer("/voters/2/state") = "joining";
+  EXPECT_FALSE(ctl::check_readiness(options, status));
+}
+
 TEST(CtlStatus, AcceptsARelayThatHasNoVoters) {
   const boost::json::value status =
       boost::json::parse(R"({"name": "relay-0", "standbys": ["relay-1"], "engines": [], "failovers": []})");
