@@ -546,7 +546,7 @@ components:
         admissible_cost: {type: integer, description: Cost units still available to calls of normal priority.}
         active: {type: [string, "null"]}
         standbys: {type: array, items: {type: string}}
-        unhealthy_standbys: {type: array, items: {type: string}, description: Standbys that could not forward media now.}
+        unhealthy_standbys: {type: array, items: {type: string}, description: Standbys that could not take over or forward media now.}
         joining: {type: array, items: {type: string}}
         disk_error: {type: [string, "null"], description: Why this relay cannot store its vote or its journal.}
         relays:

@@ -43,6 +43,9 @@ Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
     return make_error("successor {} has a delivery score of {:.3f}, and the active one of {:.3f}",
                       to_underlying(link->get_member().relay), relay.delivery.score, state_.delivery.score);
   }
+  if (!state_.is_leaving && !has_connected_quorum(state_, state_.view->voters, *link)) {
+    return make_error("successor {} has no links to a majority of the voters", to_underlying(link->get_member().relay));
+  }
   if (!has_writable_quorum(state_, state_.view->voters)) {
     return make_error("too few voters are reachable and can write their vote files");
   }
@@ -76,6 +79,37 @@ const VoterLink* ActiveRole::find_successor(std::optional<RelayId> relay) const 
   return links.empty() ? nullptr : std::ranges::max(links, {}, get_rank);
 }
 
+const VoterLink* ActiveRole::find_configured_successor() const {
+  if (!is_omitted(state_, state_.get_own_id())) return nullptr;
+  std::vector<const VoterLink*> links = list_successors();
+  std::erase_if(links, [&](const VoterLink* link) {
+    return is_omitted(state_, link->address.id) || !can_forward_media(state_, *link);
+  });
+  return links.empty() ? nullptr : std::ranges::max(links, {}, get_rank);
+}
+
+bool ActiveRole::check_yield() {
+  is_established_ |= state_.progress.is_established;
+  const View& view = *state_.view;
+  const auto can_replace = [&](const auto& entry) {
+    const auto& [id, link] = entry;
+    return !is_witness(id) && view.voters.contains(id) && state_.is_running(link) &&
+           !link.get_relay_state().is_leaving && !link.get_journal().has_failed &&
+           has_connected_quorum(state_, view.voters, link, has_working_disk) &&
+           (!is_established_ || can_forward_media(state_, link));
+  };
+  // An established active still forwards its calls, so it yields only to a relay that is known to do better.
+  const bool has_rival = !is_established_ && has_hidden_relay(state_, view);
+  if (has_connected_quorum(state_, view.voters, state_.links.at(state_.get_own_id())) ||
+      !has_writable_quorum(state_, view.voters) || !(has_rival || std::ranges::any_of(state_.links, can_replace))) {
+    commit_check_time_ = state_.get_running_time();
+  }
+  const bool lacks_log = has_rival && log_recovery_.is_stalled();
+  if (state_.proposal || (!lacks_log && !state_.check_timeout(commit_check_time_, kGroupFaultDelay))) return false;
+  report_handover(lacks_log ? "cause=log_unavailable" : "cause=voters_unreachable");
+  return true;
+}
+
 void ActiveRole::make_decisions(bool has_lease) {
   if (!log_recovery_.poll()) {
     if (const auto replacement = log_recovery_.find_replacement(); replacement && has_lease && !state_.proposal) {
@@ -90,6 +124,12 @@ void ActiveRole::make_decisions(bool has_lease) {
   if (has_lease && !state_.proposal) followers_.propose_followers();
   if (has_lease && !state_.proposal) propose_voters();
   const bool needs_successor = state_.is_leaving || state_.voter.get_journal().has_failed;
+  if (const VoterLink* successor = switchover_ ? nullptr : find_configured_successor()) {
+    if (start_switchover(successor->get_member().relay)) {
+      state_.add_notice(Notice::Severity::info, "event=omitted_by_peers successor={}",
+                        to_underlying(successor->address.id));
+    }
+  }
   if (switchover_ || (needs_successor && start_switchover(std::nullopt))) advance_switchover(has_lease);
 }
 
@@ -114,7 +154,8 @@ void ActiveRole::advance_switchover(bool has_lease) {
       can_wait && !switchover_->accepts_fewer_engines && state_.is_responsive(link) &&
       link->get_relay_state().delivery.reachable_engine_count < state_.delivery.reachable_engine_count;
   if ((is_successor_lost && !can_wait) || state_.now >= switchover_->deadline) {
-    const std::string_view timeout_cause = awaits_engines ? "engines_unreachable" : "timeout";
+    const std::string_view delay_cause = state_.proposal ? "votes_not_synced" : "timeout";
+    const std::string_view timeout_cause = awaits_engines ? "engines_unreachable" : delay_cause;
     state_.add_notice(Notice::Severity::warning, "event=switchover_cancelled successor={} cause={}",
                       to_underlying(successor.relay), is_successor_lost ? "successor_lost" : timeout_cause);
     if (switchover_->is_draining) earliest_switchover_time_ = state_.now + kSwitchoverRetryDelay;
@@ -122,7 +163,13 @@ void ActiveRole::advance_switchover(bool has_lease) {
     return;
   }
   if (is_successor_lost || awaits_engines || !state_.is_responsive(link) || state_.proposal || !has_lease) return;
-  if (!switchover_->is_draining) {
+  if (get_switchover_id(successor) == 0) return;
+  // The lease ends with the successor's view, so a quorum first shows on an unchanged view that its disks still work.
+  switchover_->initial_sequence = switchover_->initial_sequence.value_or(state_.view->sequence);
+  if (!state_.is_leaving && state_.view->sequence == switchover_->initial_sequence) {
+    state_.proposal = state_.view;
+    ++state_.proposal->sequence;
+  } else if (!switchover_->is_draining) {
     const RelayState& relay = link->get_relay_state();
     switchover_->is_draining = relay.view == state_.view && relay.switchover_id == switchover_id_;
     // A cancellation loses the frames that were forwarded.
@@ -147,6 +194,10 @@ void ActiveRole::hand_over_if_due() {
   }
   const std::optional<HandoverPlanner::Handover> handover = planner_.plan_handover(list_successors());
   if (!handover) return;
+  if (handover->is_voluntary &&
+      !has_connected_quorum(state_, view.voters, *state_.find_link(handover->successor), has_working_disk)) {
+    return;
+  }
   if (!handover->is_voluntary || followers_.has_lagging_standby()) {
     state_.proposal = state_.make_successor_view(view, handover->successor, EpochCause::active_unhealthy);
   } else if (start_switchover(handover->successor.relay)) {

@@ -22,6 +22,8 @@ class ActiveRole {
   Result<> start_switchover(std::optional<RelayId> successor);
   // Without a lease it proposes nothing: the trouble may be its own, and a proposal cannot be withdrawn.
   void make_decisions(bool has_lease);
+  // Returns true, and reports it, if this relay cannot serve and should leave the next election to the others.
+  bool check_yield();
   void fill_assignment(Assignment& assignment) const;
 
   LogRecovery& get_log_recovery() { return log_recovery_; }
@@ -38,6 +40,9 @@ class ActiveRole {
     // The successor is not asked to prepare before this time, unless this relay is leaving.
     TimePoint start_time;
     TimePoint deadline;
+    // That of the view when the successor was first asked to prepare. A later view proves that a quorum can sync the
+    // successor's.
+    std::optional<std::uint64_t> initial_sequence;
     bool is_draining = false;
     // The delivery score has already allowed for the engines that the successor lacks.
     bool accepts_fewer_engines = false;
@@ -47,6 +52,8 @@ class ActiveRole {
   std::vector<const VoterLink*> list_successors() const;
   // Returns the best of those; only `relay` is considered, if it is given.
   const VoterLink* find_successor(std::optional<RelayId> relay) const;
+  // Returns the best successor if the configuration of another relay omits this one; otherwise null.
+  const VoterLink* find_configured_successor() const;
   void propose_voters();
   void advance_switchover(bool has_lease);
   void hand_over_if_due();
@@ -59,6 +66,10 @@ class ActiveRole {
   FollowerSet followers_;
   RunningTime start_time_;
   TimePoint previous_heartbeat_time_;
+  // See Progress::is_established.
+  bool is_established_ = false;
+  // When this relay last had the links for a commit, or no other relay had.
+  RunningTime commit_check_time_ = start_time_;
   std::optional<Switchover> switchover_;
   std::uint64_t switchover_id_ = 0;
   TimePoint earliest_switchover_time_ = TimePoint::min();

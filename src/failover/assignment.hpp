@@ -73,7 +73,7 @@ struct Assignment {
   // Of the view. The active uses no log command or field of a higher level.
   FeatureLevel feature_level{};
   // Those that are configured or that a view still names, without this relay. Commits may need a link to each.
-  std::vector<VoterId> voters;
+  std::vector<VoterAddress> voters;
   // Set while this relay has won the epoch, and fetches the log before it becomes active.
   std::optional<LogSource> log_source;
   // On a standby: it or the active suspects a fault of its media paths, so probe the engines as often as an active
@@ -119,6 +119,10 @@ struct Progress {
   bool has_engine_shortage = false;
   // Only in the active role: the log has the entries that begin the epoch, such as those for may_lack_changes.
   bool has_begun_epoch = false;
+  // Only in the active role: the first entry of the epoch has committed.
+  bool is_established = false;
+  // The voters to which this relay has an open link for the log, in ascending order.
+  std::vector<VoterId> linked_voters;
   JournalReport journal;
   // As the journal has it, or the source of a fetch. It is updated together with JournalReport::last_index.
   std::optional<GroupClock> group_clock;

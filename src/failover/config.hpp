@@ -47,12 +47,6 @@ struct Datagram {
   bool is_reply = false;
 };
 
-struct VoterAddress {
-  VoterId id{};
-  Endpoint control;
-  std::optional<Endpoint> media;
-};
-
 struct Config {
   GroupId group{};
   Member self;

@@ -27,11 +27,17 @@ void Coordinator::handle_progress(Progress progress) {
     state_.links.at(state_.get_own_id()).request_heartbeat();
   }
   state_.journal_clock = progress.group_clock;
+  state_.linked_voters = progress.linked_voters;
   if (progress.assignment_version == assignment_.version) state_.progress = std::move(progress);
 }
 
 void Coordinator::handle_epoch_hint(Epoch epoch, TimePoint now) {
   state_.advance_time(now);
+  state_.network_epoch = std::max(state_.network_epoch, epoch);
+  raise_hinted_epoch(epoch);
+}
+
+void Coordinator::raise_hinted_epoch(Epoch epoch) {
   state_.hinted_epoch = std::max(state_.hinted_epoch, epoch);
   if (active_role_ && epoch > state_.view->epoch) step_down("higher_epoch");
 }
@@ -55,7 +61,7 @@ Result<> Coordinator::recover_group(TimePoint now) {
   state_.advance_time(now);
   const bool is_waiting = election_.is_waiting_for_voters() || is_waiting_for_journals();
   if (is_waiting && state_.now < refusal_time_ + kAbsenceTimeout) {
-    return make_error("another relay is still running, but its heartbeats are refused, from {}", refusal_reason_);
+    return make_error("another relay is still running, but {}", refusal_reason_);
   }
   return election_.start_recovery(is_waiting).map([&] {
     if (is_waiting_for_journals()) active_role_->get_log_recovery().force_start();
@@ -177,6 +183,9 @@ void Coordinator::make_decisions() {
       step_down("newer_view");
     } else if (active_role_->get_log_recovery().has_lost_journal()) {
       step_down("journal_lost");
+    } else if (active_role_->check_yield()) {
+      step_down("cannot_commit");
+      election_.abstain();
     } else if (state_.check_timeout(last_lease_time_, kAbsenceTimeout)) {
       step_down("no_lease");
     }
@@ -188,7 +197,9 @@ Effects Coordinator::poll_effects(TimePoint now) {
   state_.advance_time(now);
   state_.next_deadline = state_.now + state_.config.timers.heartbeat_interval;
   update_measurements();
-  state_.remove_unused_links();
+  if (std::ranges::any_of(state_.links, [](const auto& entry) { return !entry.second.is_configured; })) {
+    state_.update_links();
+  }
   poll_own_voter();
   make_decisions();
   while (poll_own_voter()) make_decisions();
@@ -197,6 +208,9 @@ Effects Coordinator::poll_effects(TimePoint now) {
   }
   std::optional<Assignment> assignment = update_assignment();
   send_requests();
+  if (const std::optional<View>& accepted = state_.voter.get_vote().view) {
+    state_.voter.set_addresses(state_.list_addresses([&](VoterId id) { return accepted->voters.contains(id); }));
+  }
   return {.vote = state_.voter.start_write(state_.now),
           .lease_deadline = get_lease_deadline(),
           .renewal_order = may_hold_lease() ? proposer_.make_renewal_order() : std::nullopt,
@@ -216,9 +230,7 @@ std::uint64_t Coordinator::get_offered_switchover_id() const {
 
 Assignment Coordinator::make_assignment() const {
   Assignment assignment{.version = assignment_.version, .clock = state_.clock_tracker.get_clock()};
-  for (const auto& [id, link] : state_.links) {
-    if (id != state_.get_own_id()) assignment.voters.push_back(id);
-  }
+  assignment.voters = list_voters();
   if (const std::optional<View>& view = state_.view) {
     assignment.epoch = view->epoch;
     assignment.cause = view->cause;
@@ -277,7 +289,7 @@ Status Coordinator::get_status() const {
                 .quorum = make_quorum_status(state_),
                 .counters = state_.counters};
   for (const auto& [id, link] : state_.links) {
-    if (is_witness(id) || id == state_.get_own_id() || !link.is_configured) continue;
+    if (is_witness(id) || id == state_.get_own_id() || !(link.is_configured || state_.is_running(link))) continue;
     const RelayState& relay = link.get_relay_state();
     status.peers.push_back({.member = link.get_member(),
                             .is_reachable = state_.is_reachable(&link),

@@ -67,6 +67,10 @@ class Coordinator {
 
   Effects poll_effects(TimePoint now);
   Status get_status() const;
+  // Returns Assignment::voters.
+  std::vector<VoterAddress> list_voters() const {
+    return state_.list_addresses([](VoterId) { return true; });
+  }
   // The newest that is known to have been chosen.
   const std::optional<View>& get_view() const { return state_.view; }
 
@@ -81,6 +85,13 @@ class Coordinator {
 
   // Fails unless the sender is a voter of this group with the same configuration.
   Result<> check_sender(const Heartbeat& heartbeat) const;
+  // Shows the vote to a relay of this group that is not among its voters.
+  void refuse_request(const Heartbeat& request, Route source);
+  void handle_refusal(const Heartbeat& reply);
+  // Adopts a `reply` whose view omits this relay, so that the removal outlasts a restart.
+  void learn_removal(const Heartbeat& reply);
+  // For an `epoch` from any source.
+  void raise_hinted_epoch(Epoch epoch);
   void handle_reply(VoterLink& link, const Heartbeat& reply, Network network);
   void handle_relay_state(VoterLink& link, const Heartbeat& heartbeat);
   Heartbeat answer_request(const VoterLink& link, const Heartbeat& request);
@@ -119,7 +130,7 @@ class Coordinator {
   // The last one passed to the control thread.
   Assignment assignment_;
   std::vector<Datagram> datagrams_;
-  // Of the last refused datagram that a running relay may have sent.
+  // Of the last datagram from a running relay that refuses this one, or that this one has refused.
   TimePoint refusal_time_ = TimePoint::min();
   std::string refusal_reason_;
 };

@@ -11,17 +11,19 @@ Result<> Coordinator::handle_datagram(Bytes datagram, Route source, TimePoint no
     return {};
   if (Result<> result = heartbeat.and_then([&](const Heartbeat& message) { return check_sender(message); }); !result) {
     ++state_.counters.invalid_heartbeat_count;
+    if (heartbeat) refuse_request(*heartbeat, source);
     // SBCs can reach the media network, so only a voter's address counts there.
     const auto is_source = [&](const VoterAddress& voter) { return voter.media == source.endpoint; };
     if (source.network == Network::control || std::ranges::any_of(state_.config.voters, is_source)) {
       refusal_time_ = state_.now;
-      refusal_reason_ = fmt::format("{}: {}", to_string(source.endpoint), result.error());
+      refusal_reason_ =
+          fmt::format("its heartbeats are refused, from {}: {}", to_string(source.endpoint), result.error());
     }
     return result;
   }
   VoterLink& link = state_.links.at(heartbeat->sender);
-  if (std::holds_alternative<VoteReply>(heartbeat->body)) {
-    handle_reply(link, *heartbeat, source.network);
+  if (const auto* vote = std::get_if<VoteReply>(&heartbeat->body)) {
+    vote->is_refusal ? handle_refusal(*heartbeat) : handle_reply(link, *heartbeat, source.network);
     return {};
   }
   const bool is_new = state_.voter.is_new_request(*heartbeat);
@@ -57,6 +59,52 @@ Result<> Coordinator::check_sender(const Heartbeat& heartbeat) const {
   });
 }
 
+void Coordinator::refuse_request(const Heartbeat& request, Route source) {
+  // SBCs can reach the media network, so a replay from a forged source must not direct a reply there.
+  if (!std::holds_alternative<VoteRequest>(request.body) || !request.relay || source.network != Network::control ||
+      request.group != state_.config.group || request.destination != state_.get_own_id() ||
+      state_.links.contains(request.sender)) {
+    return;
+  }
+  Heartbeat reply = state_.voter.refuse_request(request, state_.now);
+  // An earlier release takes this for an ordinary reply, provided that it has a RelayState and no unknown feature
+  // level.
+  reply.relay = {.incarnation = state_.config.self.incarnation,
+                 .view = state_.view,
+                 .configured_voters = state_.list_configured_voters()};
+  for (std::optional<View>* view : {&reply.relay->view, &std::get<VoteReply>(reply.body).view}) {
+    if (*view) (*view)->feature_level = std::min((*view)->feature_level, request.feature_level);
+  }
+  datagrams_.push_back({source, codec_.encode_heartbeat(reply), true});
+}
+
+void Coordinator::handle_refusal(const Heartbeat& reply) {
+  if (reply.requester != state_.config.self.incarnation || state_.now - reply.echo > kAbsenceTimeout) return;
+  refusal_time_ = state_.now;
+  refusal_reason_ = fmt::format("the [[peers]] of {} omit this relay", format_voter_name(reply.sender));
+  learn_removal(reply);
+  // A removed relay still redirects requests to the active.
+  const std::optional<View>& own_view = state_.voter.get_vote().view;
+  if (own_view && !own_view->includes_relay(state_.config.self) && reply.relay && reply.relay->view &&
+      own_view->voters.contains(VoterMember{reply.sender, std::get<VoteReply>(reply.body).incarnation})) {
+    learn_view(*reply.relay->view);
+  }
+}
+
+void Coordinator::learn_removal(const Heartbeat& reply) {
+  const auto& vote = std::get<VoteReply>(reply.body);
+  const std::optional<View>& own_view = state_.voter.get_vote().view;
+  // Another incarnation may be the voter of another installation.
+  if (!vote.view || vote.view->includes_relay(state_.config.self) || !own_view ||
+      !own_view->voters.contains(state_.get_own_id()) ||
+      !own_view->voters.contains(VoterMember{reply.sender, vote.incarnation}) || !state_.voter.adopt_view(vote)) {
+    return;
+  }
+  state_.add_notice(Notice::Severity::warning, "event=removed_from_group epoch={} voters={}",
+                    to_underlying(vote.view->epoch), format_voter_names(vote.view->voters.list_members()));
+  active_role_ ? step_down("removed") : proposer_.abandon_ballot();
+}
+
 void Coordinator::handle_reply(VoterLink& link, const Heartbeat& reply, Network network) {
   // A lost reply prolongs the silence, but not the next round trip.
   const Duration delay = std::min(link.get_silence(state_.get_running_time()), state_.now - reply.echo);
@@ -68,14 +116,15 @@ void Coordinator::handle_reply(VoterLink& link, const Heartbeat& reply, Network 
   if (process == std::pair(link.get_voter(), link.get_member())) {
     state_.lease_estimator.record_reply_delay(delay, state_.get_running_time());
   }
-  handle_epoch_hint(link.get_vote().min_epoch, state_.now);
+  raise_hinted_epoch(link.get_vote().min_epoch);
+  learn_removal(reply);
   proposer_.handle_reply(link);
   handle_relay_state(link, reply);
-  handle_epoch_hint(link.get_journal().epoch, state_.now);
+  raise_hinted_epoch(link.get_journal().epoch);
   // Voters that had lost their votes have chosen this epoch a second time.
   if (active_role_ && !active_role_->get_log_recovery().is_complete() &&
       link.get_journal().last_epoch == state_.view->epoch) {
-    handle_epoch_hint(Epoch{to_underlying(state_.view->epoch) + 1}, state_.now);
+    raise_hinted_epoch(Epoch{to_underlying(state_.view->epoch) + 1});
   }
 }
 
@@ -116,7 +165,9 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
                    .delivery = state_.delivery,
                    .media_mac = config.media_mac,
                    .lease_duration = std::min(lease_duration, kMaxLeaseDuration),
-                   .configured_voters = state_.list_configured_voters()};
+                   .configured_voters = state_.list_configured_voters(),
+                   .connected_voters = state_.list_connected_voters(),
+                   .media_voters = state_.list_media_voters()};
   if (state_.view && state_.view->active == config.self && state_.clock_tracker.is_valid()) {
     relay.group_time = std::max(state_.clock_tracker.get_clock().to_group_time(state_.now), GroupTime(1));
   }

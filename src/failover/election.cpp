@@ -53,6 +53,7 @@ void Election::poll_as_candidate() {
   update_waiting_state();
   if (proposer_.is_outdated()) proposer_.abandon_ballot();
   poll_recovery(false);
+  if (!state_.check_deadline(abstention_deadline_)) return;
   if (proposer_.has_ballot()) {
     if (const auto value = proposer_.get_prepared_value()) proposer_.propose_view(make_takeover_view(*value));
   } else if (const auto& accepted = state_.voter.get_vote().view;
@@ -87,8 +88,7 @@ void Election::seek_ballot(Duration delay) {
 
 bool Election::is_removed_from_group() const {
   const View* latest = find_latest_view(state_);
-  return latest != nullptr && !latest->voters.contains(state_.get_own_id()) &&
-         std::ranges::count(latest->get_members(), state_.config.self) == 0;
+  return latest != nullptr && !latest->includes_relay(state_.config.self);
 }
 
 // Each voter's promise counts, because the rival's phase 1 lasts until the slowest disk of a quorum has synced.
@@ -141,15 +141,23 @@ Duration Election::get_candidate_delay() const {
     return std::ranges::count(listed, link.get_member()) != 0 ||
            (latest != nullptr && latest->has_journal(link.address.id, link.get_journal().id));
   };
+  const auto is_reachable = [&](const VoterLink& link) { return state_.is_reachable(&link); };
   const auto get_fitness = [&](const VoterLink& link, Health health, bool is_leaving) {
-    // A fetch costs less than a relay that cannot forward. A relay that is leaving can still pass its log on.
-    return std::tuple(health == Health::healthy, !link.get_journal().has_failed,
+    const bool has_links = latest != nullptr && has_connected_quorum(state_, latest->voters, link, is_reachable);
+    // A fetch costs less than a relay that cannot forward or commit. A relay that is leaving can still pass its log on.
+    return std::tuple(health == Health::healthy, has_links, !link.get_journal().has_failed,
                       std::ranges::count(listed, link.get_member()) != 0, has_log(link), !is_leaving);
   };
   const VoterLink& own_link = state_.links.at(state_.get_own_id());
   const auto fitness = get_fitness(own_link, state_.health, state_.is_leaving);
   // Equal candidates go in turn. Those that must fetch are far apart, because a second attempt repeats the fetch.
   const Duration turn = has_log(own_link) ? state_.config.timers.heartbeat_interval : kNoiseLimit;
+  const auto is_log_source = [&](const auto& entry) {
+    return state_.is_running(entry.second) && has_log(entry.second);
+  };
+  if (latest != nullptr && std::ranges::none_of(state_.links, is_log_source) && has_hidden_relay(state_, *latest)) {
+    return kYieldDelay;
+  }
   Duration delay{};
   for (const auto& [id, link] : state_.links) {
     const RelayState& other = link.get_relay_state();
@@ -208,7 +216,8 @@ void Election::update_waiting_state() {
                                  return state_.is_reachable(&entry.second) &&
                                         entry.second.get_vote().remaining_grant_duration > Duration::zero();
                                });
-  if (latest != nullptr && has_writable_quorum(state_, latest->voters) && !lacks_candidate) {
+  if (latest != nullptr && has_writable_quorum(state_, latest->voters) && !lacks_candidate &&
+      !may_be_superseded(state_, *latest)) {
     last_quorum_time_ = state_.get_running_time();
   }
   const bool was_waiting =
@@ -219,8 +228,10 @@ void Election::update_waiting_state() {
   for (const auto& [id, link] : state_.links) {
     if (!state_.is_writable(&link)) missing_voters.push_back(link.get_voter());
   }
-  state_.add_notice(Notice::Severity::error, "event=waiting_for_voters missing={} is_member={} configurations_agree={}",
-                    format_voter_names(missing_voters), !is_removed, has_agreed_configuration(state_));
+  state_.add_notice(Notice::Severity::error,
+                    "event=waiting_for_voters missing={} is_member={} configurations_agree={} is_epoch_outdated={}",
+                    format_voter_names(missing_voters), !is_removed, has_agreed_configuration(state_),
+                    latest != nullptr && may_be_superseded(state_, *latest));
 }
 
 void Election::poll_recovery(bool is_active) {

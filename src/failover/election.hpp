@@ -19,6 +19,8 @@ class Election {
   // Keeps a ballot, and submits GroupState::proposal. Returns false if the register has moved on without this relay.
   [[nodiscard]] bool poll_as_active();
   void poll_as_candidate();
+  // Starts no ballot until the other relays have had their turn.
+  void abstain() { abstention_deadline_ = state_.now + kGroupFaultDelay; }
   // On an operator's word that the silent voters have ended. Fails unless the group `is_waiting` for them.
   Result<> start_recovery(bool is_waiting);
   // Returns the outcome of start_recovery, once.
@@ -59,6 +61,7 @@ class Election {
   // The last one seen at each voter.
   std::map<VoterId, Ballot> promises_;
   TimePoint next_ballot_time_ = TimePoint::min();
+  TimePoint abstention_deadline_ = TimePoint::min();
   RunningTime last_quorum_time_;
   bool is_waiting_for_voters_ = false;
   // Set while a recovery that an operator has asked for is in progress.

@@ -1,6 +1,7 @@
 #include "failover/follower_set.hpp"
 
 #include "failover/handover_planner.hpp"
+#include "failover/voter_change.hpp"
 
 #include <functional>
 
@@ -80,7 +81,8 @@ void FollowerSet::demote_follower(FollowerState& follower) {
 bool FollowerSet::can_follow(const VoterLink& link) const {
   if (link.address.id == state_.get_own_id() || link.get_process().incarnation == Incarnation{}) return false;
   return state_.view->has_journal(link.address.id, link.get_journal().id) ||
-         (state_.is_reachable(&link) && (needs_journal_ || (link.is_configured && !link.get_relay_state().is_leaving)));
+         (state_.is_reachable(&link) &&
+          (needs_journal_ || (!is_retired(state_, link) && !link.get_relay_state().is_leaving)));
 }
 
 bool FollowerSet::can_require(const FollowerState& follower) {
@@ -134,7 +136,7 @@ void FollowerSet::propose_followers() {
     if (fault.severity != Fault::Severity::none) {
       if (std::erase(view.standbys, follower.member.to_member()) > 0) report_eviction(id, fault);
     } else if (follower.stage == FollowerStage::required && progress.is_confirmed && progress.reaches_engines &&
-               (!state_.keeps_journals() || is_named(follower, view))) {
+               (!state_.keeps_journals() || is_named(follower, view)) && view.standbys.size() < kMaxRelayCount - 1) {
       view.standbys.push_back(follower.member.to_member());
     }
   }
@@ -194,7 +196,7 @@ FollowerSet::Fault FollowerSet::detect_fault(const FollowerState& follower) {
       std::max(state_.silence_timeout, lag < state_.silence_timeout / 2 ? kNoiseLimit : noise) * 3 / 2;
   if (link->get_silence(state_.get_running_time()) >= timeout + delay) return {absent, "silent"};
   if (lag >= lag_timeout_ + link->get_control_round_trip() + noise / 2 + delay) return {lagging, "log_lag"};
-  if (!link->is_configured) return {tolerable, "restarted_or_removed"};
+  if (is_retired(state_, *link)) return {tolerable, "restarted_or_removed"};
   if (link->get_relay_state().is_leaving) return {tolerable, "leaving"};
   if (is_slower_than_needed(*link)) return {tolerable, "slow_link"};
   return {};

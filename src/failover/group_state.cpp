@@ -18,6 +18,9 @@ GroupState::GroupState(Config initial_config, TimePoint start_time)
             config.self.incarnation, start_time),
       lease_duration(config.timers.lease_duration) {
   running_clock.advance_to(now);
+  for (const VoterAddress& address : voter.get_vote().addresses) {
+    links.try_emplace(address.id, address, config.timers.heartbeat_interval, get_running_time());
+  }
   update_links();
   if (has_other_endpoints(config)) {
     add_notice(Notice::Severity::warning, "event=vote_discarded reason=\"it is for [virtual_endpoints] with {}\"",
@@ -32,12 +35,14 @@ void GroupState::update_links() {
   for (const VoterAddress& address : addresses) {
     VoterLink& link =
         links.try_emplace(address.id, address, config.timers.heartbeat_interval, get_running_time()).first->second;
+    // An active whose id has moved to another host needs its standbys until it has handed over.
+    const bool is_moved_active = address.id != get_own_id() && link.address.control != address.control && view &&
+                                 link.get_member() == view->active &&
+                                 link.get_silence(get_running_time()) < kAbsenceTimeout;
+    if (is_moved_active) continue;
     link.address = address;
     link.is_configured = true;
   }
-}
-
-void GroupState::remove_unused_links() {
   std::erase_if(links, [&](const auto& entry) {
     const auto names_voter = [&](const std::optional<View>& value) {
       return value && value->voters.contains(entry.first);
@@ -45,6 +50,14 @@ void GroupState::remove_unused_links() {
     return !entry.second.is_configured && !names_voter(view) && !names_voter(proposal) &&
            !names_voter(voter.get_vote().view);
   });
+}
+
+std::vector<VoterAddress> GroupState::list_addresses(const std::function<bool(VoterId)>& predicate) const {
+  std::vector<VoterAddress> addresses;
+  for (const auto& [id, link] : links) {
+    if (id != get_own_id() && predicate(id)) addresses.push_back(link.address);
+  }
+  return addresses;
 }
 
 std::vector<VoterId> GroupState::list_configured_voters() const {
@@ -98,6 +111,32 @@ bool GroupState::is_responsive(const VoterLink* link) const {
 
 bool GroupState::is_writable(const VoterLink* link) const {
   return is_reachable(link) && link->get_vote().disk_state != DiskState::failed;
+}
+
+bool GroupState::is_running(const VoterLink& link) const {
+  return link.is_known() && link.get_silence(get_running_time()) < std::max(silence_timeout, kNoiseLimit);
+}
+
+std::vector<VoterId> GroupState::list_connected_voters() const {
+  std::vector<VoterId> ids;
+  for (const auto& [id, link] : links) {
+    // Another incarnation than that of the view has no vote.
+    const bool is_replaced = view && view->voters.contains(id) && !view->voters.contains(link.get_voter());
+    // At feature level 0, no commit needs a majority.
+    const bool has_log_link = std::ranges::binary_search(linked_voters, id) || (view && !keeps_journals());
+    if (id == get_own_id() || (is_running(link) && !is_replaced && has_log_link)) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<VoterId> GroupState::list_media_voters() const {
+  std::vector<VoterId> ids;
+  for (const auto& [id, link] : links) {
+    if (id == get_own_id() ? health > Health::no_media : link.is_reachable_on(Network::media, get_running_time())) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 Duration GroupState::get_longest_round_trip() const {

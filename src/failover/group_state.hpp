@@ -24,10 +24,10 @@ enum class ExitCondition : std::uint8_t {
 struct GroupState {
   GroupState(Config initial_config, TimePoint start_time);
 
-  // Makes `links` match config.voters, apart from those that remove_unused_links has to end.
+  // Makes `links` those to the voters that are configured or that a view names.
   void update_links();
-  // Removes the links to the voters that are neither configured nor named by a view.
-  void remove_unused_links();
+  // Returns the addresses of the other voters that satisfy `predicate`.
+  std::vector<VoterAddress> list_addresses(const std::function<bool(VoterId)>& predicate) const;
   std::vector<VoterId> list_configured_voters() const;
   void request_heartbeats();
   void advance_time(TimePoint time);
@@ -52,6 +52,11 @@ struct GroupState {
   bool is_responsive(const VoterLink* link) const;
   // It is reachable, and its disk has not failed.
   bool is_writable(const VoterLink* link) const;
+  // More tolerant than is_reachable: any silence may be scheduling noise.
+  bool is_running(const VoterLink& link) const;
+  // Returns RelayState::connected_voters and RelayState::media_voters of this relay.
+  std::vector<VoterId> list_connected_voters() const;
+  std::vector<VoterId> list_media_voters() const;
   // Of the reachable voters.
   Duration get_longest_round_trip() const;
   // Returns whether any other voter has received a request from `relay` after `time`.
@@ -84,10 +89,14 @@ struct GroupState {
   // A voter that is silent for this long is unreachable. It follows the lease, up to kMaxLeaseExtension.
   Duration silence_timeout = lease_duration;
   ClockTracker clock_tracker;
-  // The latest Progress::group_clock.
+  // The latest Progress::group_clock and Progress::linked_voters.
   std::optional<GroupClock> journal_clock;
+  std::vector<VoterId> linked_voters;
   // The highest epoch that engines, announcements, journals or Vote::min_epoch have named.
   Epoch hinted_epoch{};
+  // The highest of those that no voter has named. Relays that have recovered the group without this one may be using
+  // it.
+  Epoch network_epoch{};
   // The latest epoch in which the control thread was told to be active.
   Epoch last_active_epoch{};
   Health health = Health::healthy;

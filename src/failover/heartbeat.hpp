@@ -43,6 +43,8 @@ struct VoteReply {
   // See Vote.
   Epoch min_epoch{};
   JournalReport journal;
+  // The voter is a relay that does not know the requester, and has ignored the request.
+  bool is_refusal = false;
 };
 
 // Enough of an incarnation to tell two witnesses apart.
@@ -70,6 +72,10 @@ struct RelayState {
   std::map<VoterId, std::uint32_t> witness_fingerprints;
   // From the active. See Assignment::verifies_media.
   bool suspects_media_fault = false;
+  // The voters that answer this relay's heartbeats and have a link for its log, and those that answer on the media
+  // network. Each includes this relay.
+  std::vector<VoterId> connected_voters;
+  std::vector<VoterId> media_voters;
 };
 
 struct Heartbeat {

@@ -46,6 +46,13 @@ Delivery infer_delivery(const RelayState& state, std::int64_t wire_health) {
                           wire_health == kLossyControl);
 }
 
+// A relay before release 0.3.1 reports only which witnesses answer its heartbeats.
+std::vector<VoterId> infer_connected_voters(const RelayState& state) {
+  std::vector<VoterId> ids = state.configured_voters;
+  std::erase_if(ids, [&](VoterId id) { return is_witness(id) && !state.witness_fingerprints.contains(id); });
+  return ids;
+}
+
 void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& message) {
   message.set_incarnation(to_underlying(state.incarnation));
   if (state.view) *message.mutable_view() = to_proto(*state.view);
@@ -64,6 +71,8 @@ void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& me
   message.set_switchover_id(state.switchover_id);
   message.set_suspects_media_fault(state.suspects_media_fault);
   for (const VoterId voter : state.configured_voters) message.add_configured_voters(to_underlying(voter));
+  for (const VoterId voter : state.connected_voters) message.add_connected_voters(to_underlying(voter));
+  for (const VoterId voter : state.media_voters) message.add_media_voters(to_underlying(voter));
   for (const Duration age : state.media_reply_ages) message.add_media_reply_ages_ns(age.count());
   for (const auto& [id, fingerprint] : state.witness_fingerprints) {
     (*message.mutable_witness_fingerprints())[to_underlying(id)] = fingerprint;
@@ -98,6 +107,8 @@ void write_body(const VoteReply& reply, proto::Heartbeat& heartbeat) {
   journal.set_last_epoch(to_underlying(reply.journal.last_epoch));
   journal.set_last_index(reply.journal.last_index);
   journal.set_has_failed(reply.journal.has_failed);
+  journal.set_has_disk_error(reply.journal.has_disk_error);
+  message.set_is_refusal(reply.is_refusal);
   for (const auto& [relay, duration] : reply.relay_silences) {
     proto::Heartbeat::Reply::RelaySilence& silence = *message.add_relay_silences();
     silence.set_relay(to_underlying(relay));
@@ -141,6 +152,14 @@ class HeartbeatReader : public ProtoReader {
     return static_cast<double>(read_integer(name, value, 0, 1000)) / 1000;
   }
 
+  std::vector<VoterId> read_voter_ids(std::string_view name,
+                                      const google::protobuf::RepeatedField<std::uint32_t>& values) {
+    std::vector<VoterId> ids;
+    ids.reserve(values.size());
+    for (const std::uint32_t value : values) ids.push_back(read_voter_id(name, value));
+    return ids;
+  }
+
   Delivery read_delivery(const proto::Heartbeat::RelayState& message) {
     const proto::Heartbeat::Scores& scores = message.scores();
     return {.score = read_permille("score_permille", scores.score_permille()),
@@ -164,12 +183,13 @@ class HeartbeatReader : public ProtoReader {
     if (message.has_view()) state.view = read_view(message.view());
     read_integer("media_mac size", std::ssize(message.media_mac()), sizeof(MacAddress), sizeof(MacAddress));
     message.media_mac().copy(reinterpret_cast<char*>(state.media_mac.data()), state.media_mac.size());
-    for (const std::uint32_t id : message.configured_voters()) {
-      state.configured_voters.push_back(read_voter_id("configured_voters", id));
-    }
+    state.configured_voters = read_voter_ids("configured_voters", message.configured_voters());
+    state.connected_voters = read_voter_ids("connected_voters", message.connected_voters());
+    state.media_voters = read_voter_ids("media_voters", message.media_voters());
     for (const auto& [id, fingerprint] : message.witness_fingerprints()) {
       state.witness_fingerprints[read_voter_id("witness_fingerprints", id)] = fingerprint;
     }
+    if (state.connected_voters.empty()) state.connected_voters = state.media_voters = infer_connected_voters(state);
     state.media_reply_ages.fill(kAbsenceTimeout);
     for (int index = 0; index < std::min<int>(message.media_reply_ages_ns_size(), kMediaPathCount); ++index) {
       state.media_reply_ages.at(index) =
@@ -204,7 +224,8 @@ class HeartbeatReader : public ProtoReader {
             read_integer("disk_state", message.disk_state(), 0, to_underlying(DiskState::failed))),
         .min_epoch = Epoch{message.min_epoch()},
         .journal = {JournalId{journal.id()}, Incarnation{journal.process()}, Epoch{journal.epoch()},
-                    Epoch{journal.last_epoch()}, journal.last_index(), journal.has_failed()}};
+                    Epoch{journal.last_epoch()}, journal.last_index(), journal.has_failed(), journal.has_disk_error()},
+        .is_refusal = message.is_refusal()};
     if (message.has_view()) reply.view = read_view(message.view(), reply.accepted.generation);
     for (const proto::Heartbeat::Reply::RelaySilence& silence : message.relay_silences()) {
       reply.relay_silences[read_relay_id("relay_silences", silence.relay())] =

@@ -5,28 +5,28 @@
 namespace pomona::failover {
 namespace {
 
-// Returns whether `relay` could forward the media that the active forwards.
-bool can_forward_media(const GroupState& state, const VoterLink& relay) {
-  const auto is_self = [&](const VoterLink& link) { return link.address.id == state.get_own_id(); };
-  const auto get_delivery = [&](const VoterLink& link) {
-    return is_self(link) ? state.delivery : link.get_relay_state().delivery;
-  };
-  const VoterLink* active = state.view ? state.find_link(to_voter_id(state.view->active.relay)) : nullptr;
-  return (is_self(relay) ? state.health : relay.get_relay_state().health) == Health::healthy &&
-         (!state.is_reachable(active) || can_replace_active(get_delivery(relay), get_delivery(*active)));
+bool contains_id(const std::vector<VoterId>& ids, const VoterLink& link) {
+  return std::ranges::count(ids, link.address.id) != 0;
 }
 
-// Returns whether some relay gets a lease, and can commit and forward, if only the voters that satisfy `remains` go on.
-bool can_continue(const GroupState& state, const VoterSets& voters, const LinkPredicate& remains) {
-  const auto can_forward = [&](const auto& entry) {
-    const auto& [id, link] = entry;
-    return !is_witness(id) && voters.contains(id) && state.is_reachable(&link) && remains(link) &&
-           can_forward_media(state, link);
-  };
+// Returns whether `relay` gets a lease and can commit, if only the voters that satisfy `remains` go on.
+bool can_take_over(const GroupState& state, const VoterSets& voters, const VoterLink& relay,
+                   const LinkPredicate& remains) {
   const bool needs_journal = state.view && state.keeps_journals();
-  return std::ranges::any_of(state.links, can_forward) && has_quorum(state, voters, [&](const VoterLink& link) {
-           return state.is_writable(&link) && remains(link) && (!needs_journal || is_journal_listed(state, &link));
-         });
+  return has_connected_quorum(state, voters, relay, [&](const VoterLink& link) {
+    return remains(link) && has_working_disk(link) && (!needs_journal || is_journal_listed(state, &link));
+  });
+}
+
+// Returns whether some relay can take over and forward, if each is left with the voters that satisfy `remains`.
+bool can_continue(const GroupState& state, const VoterSets& voters,
+                  const std::function<bool(const VoterLink& relay, const VoterLink& voter)>& remains) {
+  return std::ranges::any_of(state.links, [&](const auto& entry) {
+    const auto& [id, link] = entry;
+    return !is_witness(id) && voters.contains(id) && state.is_running(link) && remains(link, link) &&
+           !link.get_journal().has_failed && can_forward_media(state, link) &&
+           can_take_over(state, voters, link, std::bind_front(remains, std::cref(link)));
+  });
 }
 
 // With every configured voter, the founders include each relay that could hold a lease, and each vote that still
@@ -45,7 +45,7 @@ bool is_unanimous(const GroupState& state, const View* latest, const LinkPredica
 
 VoterStage get_voter_stage(const GroupState& state, const VoterLink& link, const View* latest) {
   if (!state.is_reachable(&link)) return VoterStage::unreachable;
-  if (!state.is_writable(&link) || link.get_journal().has_failed) return VoterStage::disk_failed;
+  if (!has_working_disk(link)) return VoterStage::disk_failed;
   const bool is_member = latest != nullptr && std::ranges::count(latest->voters.current, link.get_voter()) != 0;
   return is_member ? VoterStage::voting : VoterStage::joining;
 }
@@ -61,6 +61,47 @@ bool has_quorum(const GroupState& state, const VoterSets& voters, const LinkPred
 
 bool has_writable_quorum(const GroupState& state, const VoterSets& voters) {
   return has_quorum(state, voters, [&](const VoterLink& link) { return state.is_writable(&link); });
+}
+
+bool has_connected_quorum(const GroupState& state, const VoterSets& voters, const VoterLink& relay,
+                          const LinkPredicate& predicate) {
+  // A relay answers on the link that it has dialed, so both directions count.
+  const auto reaches = [](const VoterLink& source, const VoterLink& destination) {
+    return is_witness(source.address.id) || contains_id(source.get_relay_state().connected_voters, destination);
+  };
+  return has_quorum(state, voters, [&](const VoterLink& link) {
+    return state.is_running(link) && reaches(relay, link) && reaches(link, relay) && predicate(link);
+  });
+}
+
+bool has_working_disk(const VoterLink& link) {
+  return link.get_vote().disk_state != DiskState::failed && !link.get_journal().has_failed &&
+         !link.get_journal().has_disk_error;
+}
+
+bool can_forward_media(const GroupState& state, const VoterLink& relay) {
+  const auto is_self = [&](const VoterLink& link) { return link.address.id == state.get_own_id(); };
+  const auto get_delivery = [&](const VoterLink& link) {
+    return is_self(link) ? state.delivery : link.get_relay_state().delivery;
+  };
+  const VoterLink* active = state.view ? state.find_link(to_voter_id(state.view->active.relay)) : nullptr;
+  return (is_self(relay) ? state.health : relay.get_relay_state().health) == Health::healthy &&
+         (!state.is_reachable(active) || can_replace_active(get_delivery(relay), get_delivery(*active)));
+}
+
+bool has_hidden_relay(const GroupState& state, const View& view) {
+  return std::ranges::any_of(view.voters.list_members(), [&](VoterMember voter) {
+    const VoterLink* link = state.find_link(voter.id);
+    return !is_witness(voter.id) && (link == nullptr || !state.is_running(*link)) &&
+           state.was_relay_seen(static_cast<RelayId>(voter.id), state.now - kNoiseLimit);
+  });
+}
+
+bool may_be_superseded(const GroupState& state, const View& latest) {
+  return state.network_epoch > latest.epoch &&
+         std::ranges::any_of(latest.voters.list_members(), [&](VoterMember voter) {
+           return !is_witness(voter.id) && !state.is_reachable(state.find_link(voter.id));
+         });
 }
 
 bool is_journal_listed(const GroupState& state, const VoterLink* link) {
@@ -94,7 +135,9 @@ const View* find_latest_view(const GroupState& state) {
 std::optional<RegisterValue> read_register(const GroupState& state, const LinkPredicate& has_promised, bool is_forced) {
   const View* latest = find_latest_view(state, has_promised);
   RegisterValue value{latest != nullptr ? std::optional(*latest) : std::nullopt};
-  if (latest != nullptr && has_quorum(state, latest->voters, has_promised)) return value;
+  if (latest != nullptr && has_quorum(state, latest->voters, has_promised) && !may_be_superseded(state, *latest)) {
+    return value;
+  }
   if (!(is_forced ? has_promised(state.links.at(state.get_own_id())) : is_unanimous(state, latest, has_promised))) {
     return std::nullopt;
   }
@@ -108,32 +151,39 @@ std::optional<RegisterValue> read_register(const GroupState& state, const LinkPr
 
 QuorumStatus make_quorum_status(const GroupState& state) {
   const View* latest = find_latest_view(state);
-  const auto is_reachable_on = [&](const VoterLink& link, Network network) {
-    return link.address.id == state.get_own_id() ? network == Network::control || state.health > Health::no_media
-                                                 : link.is_reachable_on(network, state.get_running_time());
+  const std::vector<VoterId> media_voters = state.list_media_voters();
+  const auto is_not_active = [&](const VoterLink& link) {
+    return state.view && link.address.id != to_voter_id(state.view->active.relay);
   };
   QuorumStatus status;
   for (const auto& [id, link] : state.links) {
-    status.voters.push_back({format_voter_name(id), get_voter_stage(state, link, latest),
-                             is_reachable_on(link, Network::control), is_reachable_on(link, Network::media),
-                             link.get_round_trip(), is_journal_listed(state, &link)});
+    status.voters.push_back(
+        {format_voter_name(id), get_voter_stage(state, link, latest),
+         id == state.get_own_id() || link.is_reachable_on(Network::control, state.get_running_time()),
+         contains_id(media_voters, link), link.get_round_trip(), is_journal_listed(state, &link)});
+    if (!is_witness(id) && (latest == nullptr || !can_take_over(state, latest->voters, link, is_not_active))) {
+      status.relays_without_quorum.push_back(static_cast<RelayId>(id));
+    }
   }
   status.has_quorum = latest != nullptr && has_writable_quorum(state, latest->voters);
   if (!status.has_quorum) return status;
 
   const VoterSets& voters = latest->voters;
-  status.tolerated_voter_failure_count =
-      voters.count_spare_voters([&](VoterMember voter) { return state.is_writable(state.find_link(voter)); });
-  status.survives_active = can_continue(state, voters, [&](const VoterLink& link) {
-    return state.view && link.address.id != to_voter_id(state.view->active.relay);
-  });
+  const auto is_working = [&](VoterMember voter) {
+    const VoterLink* link = state.find_link(voter);
+    return state.is_reachable(link) && has_working_disk(*link);
+  };
+  status.tolerated_voter_failure_count = std::max(voters.count_spare_voters(is_working), 0);
+  status.survives_active =
+      can_continue(state, voters, [&](const VoterLink&, const VoterLink& link) { return is_not_active(link); });
   status.survives_any_host = std::ranges::all_of(state.links, [&](const auto& failed) {
-    return can_continue(state, voters, [&](const VoterLink& link) {
+    return can_continue(state, voters, [&](const VoterLink&, const VoterLink& link) {
       return link.address.control.address != failed.second.address.control.address;
     });
   });
-  status.survives_control_network =
-      can_continue(state, voters, [&](const VoterLink& link) { return is_reachable_on(link, Network::media); });
+  status.survives_control_network = can_continue(state, voters, [](const VoterLink& relay, const VoterLink& link) {
+    return contains_id(relay.get_relay_state().media_voters, link);
+  });
   return status;
 }
 

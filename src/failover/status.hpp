@@ -24,7 +24,7 @@ struct PeerStatus {
 
 enum class VoterStage : std::uint8_t {
   unreachable,
-  disk_failed,  // it answers, but cannot write its vote or its journal
+  disk_failed,  // it answers, but cannot write its vote, its journal or the journal's disk copy
   joining,      // it answers, but the view does not name its incarnation
   voting,
 };
@@ -50,8 +50,10 @@ struct QuorumStatus {
   bool survives_active = false;
   bool survives_any_host = false;
   bool survives_control_network = false;
+  // The relays that could not be elected, or could not commit, without the active.
+  std::vector<RelayId> relays_without_quorum;
 
-  // Returns the last three fields, with the names that operators see.
+  // Returns the three survives_ fields, with the names that operators see.
   std::array<std::pair<std::string_view, bool>, 3> list_survived_failures() const;
 };
 

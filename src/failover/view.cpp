@@ -38,6 +38,10 @@ bool View::remove_journals(const std::function<bool(VoterId)>& predicate) {
 
 bool View::has_standby(Member member) const { return std::ranges::count(standbys, member) != 0; }
 
+bool View::includes_relay(Member relay) const {
+  return voters.contains(to_voter_id(relay.relay)) || active == relay || has_standby(relay);
+}
+
 std::vector<Member> View::get_members() const {
   std::vector<Member> members = standbys;
   members.push_back(active);

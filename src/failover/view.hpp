@@ -52,6 +52,8 @@ struct JournalReport {
   std::uint64_t last_index = 0;
   // It cannot store further entries.
   bool has_failed = false;
+  // The disk that also holds the vote has failed a sync, or hangs. Elections ignore it, because a vote may still fit.
+  bool has_disk_error = false;
 
   bool operator==(const JournalReport&) const = default;
 };
@@ -93,6 +95,8 @@ struct View {
   // has.
   bool remove_journals(const std::function<bool(VoterId)>& predicate);
   bool has_standby(Member member) const;
+  // Returns whether `relay` is a member, or has the id of a voter.
+  bool includes_relay(Member relay) const;
   // The standbys and the active.
   std::vector<Member> get_members() const;
   bool operator==(const View&) const = default;

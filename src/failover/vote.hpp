@@ -30,6 +30,9 @@ struct Vote {
   std::optional<VirtualEndpointSpace> virtual_endpoints;
   // The group is known to have reached this epoch, from an import or from a vote that was discarded.
   Epoch min_epoch{};
+  // Only of a relay: the other voters of `view`, so that it still reaches them after a restart with a file that omits
+  // them.
+  std::vector<VoterAddress> addresses;
 
   bool operator==(const Vote&) const = default;
 };

@@ -31,16 +31,25 @@ Heartbeat Voter::handle_request(const Heartbeat& request, TimePoint now) {
       grant_duration = std::min(body.grant_duration, synced_grant_limit_);
     }
   }
-  return {.group = request.group,
-          .sender = request.destination,
-          .destination = request.sender,
-          .requester = request.requester,
-          .timestamp = now,
-          .echo = request.timestamp,
-          .body = make_reply(grant_duration, now)};
+  return make_reply(request, grant_duration, now);
 }
 
-VoteReply Voter::make_reply(Duration grant_duration, TimePoint now) const {
+Heartbeat Voter::refuse_request(const Heartbeat& request, TimePoint now) const {
+  Heartbeat reply = make_reply(request, Duration::zero(), now);
+  std::get<VoteReply>(reply.body).is_refusal = true;
+  return reply;
+}
+
+bool Voter::adopt_view(const VoteReply& other) {
+  const bool is_newer = other.view && (!vote_.view || std::pair(other.accepted, other.view->sequence) >
+                                                          std::pair(vote_.accepted, vote_.view->sequence));
+  if (!is_newer || other.accepted < vote_.promised) return false;
+  vote_.promised = vote_.accepted = other.accepted;
+  vote_.view = other.view;
+  return true;
+}
+
+Heartbeat Voter::make_reply(const Heartbeat& request, Duration grant_duration, TimePoint now) const {
   VoteReply reply{.incarnation = vote_.incarnation,
                   .grant_duration = grant_duration,
                   .remaining_grant_duration = std::max(grant_expiry_ - now, Duration::zero()),
@@ -58,7 +67,13 @@ VoteReply Voter::make_reply(Duration grant_duration, TimePoint now) const {
       reply.relay_silences[relay] = now - receipt.time;
     }
   }
-  return reply;
+  return {.group = request.group,
+          .sender = request.destination,
+          .destination = request.sender,
+          .requester = request.requester,
+          .timestamp = now,
+          .echo = request.timestamp,
+          .body = std::move(reply)};
 }
 
 bool Voter::is_new_request(const Heartbeat& request) const {

@@ -25,6 +25,14 @@ class Voter {
   // A success means that the vote of the last start_write is synced.
   void handle_write_result(Result<> result, TimePoint now);
 
+  // Returns the reply to a request that the voter ignores. It shows the vote, so that a removed relay learns its
+  // removal.
+  Heartbeat refuse_request(const Heartbeat& request, TimePoint now) const;
+  // Takes over the view that another voter has accepted, as if the request for it had arrived late. Returns false
+  // unless it is newer than this voter's, and no promise excludes it.
+  bool adopt_view(const VoteReply& other);
+
+  void set_addresses(std::vector<VoterAddress> addresses) { vote_.addresses = std::move(addresses); }
   void set_journal(const JournalReport& journal) { journal_ = journal; }
 
   const JournalReport& get_journal() const { return journal_; }
@@ -53,7 +61,7 @@ class Voter {
   // Returns whether it accepted.
   bool handle_accept(const VoteRequest& request, TimePoint echo, TimePoint grant_start_time, TimePoint now);
   void promise_ballot(const VoteRequest& request);
-  VoteReply make_reply(Duration grant_duration, TimePoint now) const;
+  Heartbeat make_reply(const Heartbeat& request, Duration grant_duration, TimePoint now) const;
 
   Vote vote_;
   JournalReport journal_;

@@ -52,13 +52,38 @@ bool has_agreed_configuration(const GroupState& state) {
   return are_peers_satisfied(state, [&](const RelayState& relay) { return relay.configured_voters == ids; });
 }
 
+bool is_omitted(const GroupState& state, VoterId voter) {
+  return std::ranges::any_of(state.links, [&](const auto& entry) {
+    const auto& [id, link] = entry;
+    return !is_witness(id) && state.is_running(link) &&
+           std::ranges::count(link.get_relay_state().configured_voters, voter) == 0;
+  });
+}
+
+bool is_retired(const GroupState& state, const VoterLink& link) {
+  if (link.is_configured) return false;
+  const VoterSets& voters = state.view->voters;
+  const auto is_ready = [&](VoterId id) {
+    return voters.contains(id) || is_journal_listed(state, state.find_link(id));
+  };
+  return !state.keeps_journals() || voters.is_joint() || !voters.contains(link.address.id) ||
+         (has_agreed_configuration(state) && std::ranges::all_of(state.list_configured_voters(), is_ready));
+}
+
 std::optional<VoterSets> plan_voter_change(const GroupState& state) {
   const VoterSets& voters = state.view->voters;
   if (voters.is_joint()) return VoterSets{voters.next};
   // Release 0.2.0 counts the voters of its record, whatever the view says.
   if (state.view->feature_level < FeatureLevel::release_0_3) return std::nullopt;
   VoterSets joint{voters.current, select_voters(state, voters.current, has_agreed_configuration(state))};
-  if (joint.next.size() < std::min(kMinFaultTolerantVoterCount, state.config.voters.size() + 1)) {
+  const std::size_t configured_count = state.config.voters.size() + 1;
+  const auto is_needed = [&](VoterMember voter) {
+    const VoterLink* link = state.find_link(voter);
+    return link != nullptr && !link->is_configured && link->get_silence(state.get_running_time()) < kAbsenceTimeout &&
+           (joint.next.size() < configured_count || !is_retired(state, *link));
+  };
+  if (joint.next.size() < std::min(kMinFaultTolerantVoterCount, configured_count) ||
+      std::ranges::any_of(voters.current, is_needed)) {
     joint.next = select_voters(state, voters.current, false);
   }
   if (joint.next == joint.current || !has_writable_quorum(state, joint) ||

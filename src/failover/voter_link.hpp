@@ -69,7 +69,7 @@ class VoterLink {
   bool is_reachable_on(Network network, RunningTime running_time) const;
 
   VoterAddress address;
-  // False once a reload has removed the voter. Its link remains while a view names it.
+  // False if the configuration omits the voter at `address`. Its link remains while a view names it.
   bool is_configured = true;
 
  private:

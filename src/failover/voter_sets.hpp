@@ -3,9 +3,11 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/address.hpp"
 #include "common/identifiers.hpp"
 #include "common/time.hpp"
 
@@ -26,6 +28,17 @@ constexpr VoterId make_witness_id(std::uint8_t number) {
 constexpr bool is_witness(VoterId voter) { return voter >= kFirstWitness; }
 // Returns "relay-N" or "witness-N".
 std::string format_voter_name(VoterId voter);
+
+struct VoterAddress {
+  VoterId id{};
+  // For heartbeats.
+  Endpoint control;
+  std::optional<Endpoint> media;
+  // For the log. A witness has none, and accepts the log on the TCP port of `control`.
+  std::optional<Endpoint> replication;
+
+  bool operator==(const VoterAddress&) const = default;
+};
 
 // One voter, for as long as it keeps its vote file. The incarnation outlives a restart and a reboot.
 struct VoterMember {

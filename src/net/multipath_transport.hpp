@@ -39,6 +39,7 @@ class MultipathTransport {
   // Returns the link of `datagram` if it is authentic and no replay.
   std::optional<ConnectionId> handle_datagram(std::string_view datagram, TimePoint now);
 
+  bool is_open(ConnectionId id) const { return entries_.contains(id) && entries_.at(id).is_open; }
   // Drops `message` if the link is closed.
   void send_message(ConnectionId id, std::string_view message);
   // Ends the link for good, and calls Handlers::handle_close if it was open.

@@ -28,30 +28,21 @@ ControlConnections::ControlConnections(net::EventLoop& loop, const RelayConfig& 
           make_handlers(links, [&links](net::ConnectionId id, auto) { links.handle_engine_open(id); })) {
   get_value_or_throw(peer_transport_.listen(config.replication_listen), "listen.replication");
   get_value_or_throw(engine_transport_.listen(config.engine_listen), "listen.engines");
-  set_peers(config.peers);
+  set_voters(config.failover.voters);
 }
 
-void ControlConnections::set_peers(const std::vector<PeerConfig>& peers) {
-  configured_peers_ = peers;
-  for (const PeerConfig& peer : peers) {
-    links_.set_media_endpoint(peer.id, peer.media.value_or(Endpoint{}));
-    if (std::exchange(dialed_endpoints_[peer.id], peer.replication) != peer.replication) {
-      peer_transport_.add_dialer(static_cast<net::DialerId>(peer.id), peer.replication);
+void ControlConnections::set_voters(const std::vector<failover::VoterAddress>& voters) {
+  for (const failover::VoterAddress& voter : voters) {
+    // A relay states its endpoint when a link starts. A witness does not know its own.
+    if (is_witness(voter.id)) links_.set_media_endpoint(voter.id, voter.media.value_or(Endpoint{}));
+    const Endpoint endpoint = voter.replication.value_or(voter.control);
+    if (std::exchange(dialed_endpoints_[voter.id], endpoint) != endpoint) {
+      peer_transport_.add_dialer(static_cast<net::DialerId>(voter.id), endpoint);
     }
   }
-  remove_unused_dialers();
-}
-
-void ControlConnections::set_voters(const std::vector<failover::VoterId>& voters) {
-  voters_ = voters;
-  remove_unused_dialers();
-}
-
-void ControlConnections::remove_unused_dialers() {
   std::erase_if(dialed_endpoints_, [&](const auto& entry) {
-    const failover::VoterId id = entry.first;
-    if (std::ranges::count(voters_, id) + std::ranges::count(configured_peers_, id, &PeerConfig::id) != 0) return false;
-    peer_transport_.remove_dialer(static_cast<net::DialerId>(id));
+    if (std::ranges::count(voters, entry.first, &failover::VoterAddress::id) != 0) return false;
+    peer_transport_.remove_dialer(static_cast<net::DialerId>(entry.first));
     return true;
   });
 }

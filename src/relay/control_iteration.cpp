@@ -47,6 +47,8 @@ TimePoint ControlIteration::run_iteration() {
   const TimePoint controller_time = controller_.poll(record_progress());
   const TimePoint next_poll_time = std::min(controller_time, links_.poll(record_progress()));
 
+  if (links_.list_linked_voters() != progress_.linked_voters) report_progress(progress_);
+
   // Each of these wakes other threads, which takes time, so those that a setup waits for go first. Workers find their
   // commands without a wake-up when a packet arrives.
   io_.flush_peer_messages(now);
@@ -118,6 +120,12 @@ void ControlIteration::send_to_engine(control::ConnectionId connection, std::str
 void ControlIteration::send_response(control::RequestId request, control::Response response) {
   if (journal_gate_) return journal_gate_->submit_response(request, std::move(response));
   requests_.queue_response(request, std::move(response));
+}
+
+void ControlIteration::report_progress(failover::Progress progress) {
+  progress_ = std::move(progress);
+  progress_.linked_voters = links_.list_linked_voters();
+  outputs_.report_progress(progress_);
 }
 
 void ControlIteration::report_event(control::Event event) {

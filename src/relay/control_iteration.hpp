@@ -61,7 +61,7 @@ class ControlIteration final : public api::CallBackend, private control::Effects
   void send_to_dataplane(dataplane::Command command) override { io_.send_to_dataplane(command); }
   bool has_lease(Epoch epoch) override { return dataplane_.has_lease(epoch, io_.read_clock()); }
   void send_response(control::RequestId request, control::Response response) override;
-  void report_progress(failover::Progress progress) override { outputs_.report_progress(std::move(progress)); }
+  void report_progress(failover::Progress progress) override;
   void report_higher_epoch(Epoch epoch) override { outputs_.report_higher_epoch(epoch); }
   void report_event(control::Event event) override;
   void report_call_end(control::EndedCall call) override { outputs_.report_call_end(std::move(call)); }
@@ -79,6 +79,8 @@ class ControlIteration final : public api::CallBackend, private control::Effects
   // A relay that has just started holds requests until it can redirect them, or until this time.
   TimePoint first_view_deadline_;
   Epoch epoch_{};
+  // The last one that was reported.
+  failover::Progress progress_;
   std::vector<dataplane::Event> dataplane_events_;
   std::vector<dataplane::ControlDatagram> datagram_batch_;
   RequestQueue::Batch request_batch_;

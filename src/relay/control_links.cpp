@@ -45,6 +45,14 @@ bool ControlLinks::handle_datagram(const dataplane::ControlDatagram& datagram, T
   return true;
 }
 
+std::vector<failover::VoterId> ControlLinks::list_linked_voters() const {
+  std::vector<failover::VoterId> voters;
+  for (const auto& [peer, link] : peer_links_) {
+    if (transport_.is_open(link)) voters.push_back(peer);
+  }
+  return voters;
+}
+
 void ControlLinks::handle_message(net::ConnectionId id, std::string_view message) {
   const TimePoint now = io_.read_clock();
   const Result<> result = engine_links_.contains(id)

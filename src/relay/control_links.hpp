@@ -31,6 +31,9 @@ class ControlLinks {
   // Returns false if `datagram` is neither for a link nor from another group.
   bool handle_datagram(const dataplane::ControlDatagram& datagram, TimePoint now);
 
+  // Returns Progress::linked_voters.
+  std::vector<failover::VoterId> list_linked_voters() const;
+
   // Both drop the message if there is no link.
   void send_to_peer(failover::VoterId peer, std::string_view message) {
     transport_.send_message(peer_links_[peer], message);

@@ -16,6 +16,14 @@ control::Config complete_config(control::Config config, replication::JournalStor
   return config;
 }
 
+std::vector<Ipv4Address> list_relay_media_addresses(const std::vector<failover::VoterAddress>& voters) {
+  std::vector<Ipv4Address> addresses;
+  for (const failover::VoterAddress& voter : voters) {
+    if (!is_witness(voter.id) && voter.media) addresses.push_back(voter.media->address);
+  }
+  return addresses;
+}
+
 }  // namespace
 
 ControlLoop::ControlLoop(const RelayConfig& config, dataplane::Dataplane& dataplane, ControlOutputs outputs)
@@ -44,16 +52,17 @@ void ControlLoop::submit_request(control::Request request, api::ResponseHandler 
 void ControlLoop::post_assignment(failover::Assignment assignment) {
   loop_.post_task([this, assignment = std::move(assignment)] {
     iteration_.handle_assignment(assignment);
-    connections_.set_voters(assignment.voters);
+    if (voters_ == assignment.voters) return;
+    voters_ = assignment.voters;
+    connections_.set_voters(*voters_);
+    dataplane_.set_peer_media_addresses(list_relay_media_addresses(*voters_));
   });
 }
 
 void ControlLoop::post_config(const RelayConfig& config) {
   loop_.post_task([this, config] {
-    connections_.set_peers(config.peers);
     iteration_.get_controller().set_groups(config.control.group_prefixes, config.control.group_addresses);
     iteration_.get_controller().set_sbc_limits(config.control.sbc_limits);
-    dataplane_.set_peer_media_addresses(config.dataplane.peer_media_addresses);
     dataplane_.set_control_sources(config.dataplane.control_sources);
   });
 }

@@ -51,6 +51,8 @@ class ControlLoop final : private ControlIo {
   witness::JournalLogger journal_logger_;
   ControlIteration iteration_;
   ControlConnections connections_;
+  // Of the last assignment.
+  std::optional<std::vector<failover::VoterAddress>> voters_;
   BusyPollPolicy busy_poll_policy_;
   TimePoint next_load_time_;
   OverloadLogger overload_logger_;

@@ -37,8 +37,8 @@ HeartbeatLoop::HeartbeatLoop(const RelayConfig& config, MacAddress media_mac, da
       vote_writer_(std::move(vote_file_), [this](const Result<>& result) {
         loop_.post_task([this, result] { coordinator_.handle_write_result(result, Clock::now()); });
       }) {
-  request_sockets_.add_voters(config.failover.voters);
-  renewal_sockets_.add_voters(config.failover.voters);
+  request_sockets_.add_voters(coordinator_.list_voters());
+  renewal_sockets_.add_voters(coordinator_.list_voters());
   dataplane.get_vote_channel().set_wake_function([this] { loop_.post_task([] {}); });
 }
 

@@ -190,7 +190,7 @@ void read_peer(const Table& table, RelayConfig& config) {
     table.report_error("id", fmt::format("{} is the id of this relay or of another peer", to_underlying(id)));
   }
   const Endpoint heartbeat = table.get_parsed("heartbeat", kRequired, parse_endpoint);
-  config.peers.push_back({failover::to_voter_id(id), table.get_parsed("replication", kRequired, parse_endpoint)});
+  const Endpoint replication = table.get_parsed("replication", kRequired, parse_endpoint);
   config.api.relays.push_back({id, format_relay_name(id), table.get_parsed("api_url", kRequired, parse_api_url)});
 
   const Ipv4Address address = table.get_parsed("media_address", kRequired, parse_ipv4_address);
@@ -200,7 +200,8 @@ void read_peer(const Table& table, RelayConfig& config) {
     table.report_error("media_address", fmt::format("{} belongs to another relay", to_string(address)));
   }
   addresses.push_back(address);
-  config.failover.voters.push_back({failover::to_voter_id(id), heartbeat, Endpoint{address, dataplane::kVotePort}});
+  config.failover.voters.push_back(
+      {failover::to_voter_id(id), heartbeat, Endpoint{address, dataplane::kVotePort}, replication});
 }
 
 void read_peers(const Table& root, RelayConfig& config) {
@@ -375,9 +376,6 @@ RelayConfig read_relay_config(const Table& root) {
   read_api(root.get_table("api"), config);
   read_peers(root, config);
   read_witnesses(root, config.failover.voters);
-  for (const auto& [id, control, media] : config.failover.voters) {
-    if (is_witness(id)) config.peers.push_back({id, control, media});
-  }
   config.runtime_directory = witness::read_runtime_directory(root);
   config.state_directory = witness::read_state_directory(root);
   if (config.failover.voters.size() == 1) {

@@ -14,16 +14,6 @@
 
 namespace pomona::relay {
 
-// Another voter, to which this relay sends the log.
-struct PeerConfig {
-  failover::VoterId id{};
-  Endpoint replication;
-  // Only of a witness, which does not know it. A relay states its own when a link starts.
-  std::optional<Endpoint> media;
-
-  bool operator==(const PeerConfig&) const = default;
-};
-
 // Each load draws a new incarnation, so a value must start at most one Relay.
 struct RelayConfig {
   spdlog::level::level_enum log_level = spdlog::level::info;
@@ -33,7 +23,6 @@ struct RelayConfig {
   Endpoint heartbeat_listen;
   Endpoint replication_listen;
   Endpoint engine_listen;
-  std::vector<PeerConfig> peers;
   // A worker or control thread that makes no progress for this long counts as hung.
   Duration stall_timeout = kDefaultStallTimeout;
   // The CPU of each worker. Where other threads make workers migrate, this saves 14% of their CPU time. Empty by

@@ -33,7 +33,8 @@ inline bool is_standby_healthy(const failover::Status& status, failover::Member 
   using failover::Health;
   const failover::PeerStatus candidate = get_relay_status(status, self, standby);
   const failover::PeerStatus active = get_relay_status(status, self, status.view.value_or(failover::View{}).active);
-  return !status.is_waiting_for_voters && candidate.is_reachable && candidate.health == Health::healthy &&
+  return !status.is_waiting_for_voters && std::ranges::count(status.quorum.relays_without_quorum, standby.relay) == 0 &&
+         candidate.is_reachable && candidate.health == Health::healthy &&
          (!active.is_reachable || can_replace_active(candidate.delivery, active.delivery));
 }
 

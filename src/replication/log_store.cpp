@@ -127,7 +127,8 @@ failover::JournalReport LogStore::get_report() const {
           epoch_,
           last_entry.term.epoch,
           last_entry.index,
-          journal_ && journal_->has_failed()};
+          journal_ && journal_->has_failed(),
+          journal_ && !journal_->get_storage().get_sync_error().empty()};
 }
 
 }  // namespace pomona::replication

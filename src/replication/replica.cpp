@@ -245,6 +245,7 @@ OutgoingMessage Replica::encode_message(Message& message, failover::VoterProcess
 failover::Progress Replica::get_progress(TimePoint now) {
   state_.clock.advance_to(now);
   progress_.journal.has_failed = get_journal() != nullptr && get_journal()->has_failed();
+  progress_.journal.has_disk_error = store_.get_report().has_disk_error;
   failover::Progress progress = progress_;
   progress.assignment_version = assignment_.version;
   progress.is_switchover_ready = is_switchover_confirmed_ && (!is_active() || get_commit_index() == get_last_index());
@@ -254,6 +255,7 @@ failover::Progress Replica::get_progress(TimePoint now) {
   }
   if (!is_active()) return progress;
   progress.has_begun_epoch = true;
+  progress.is_established = is_established();
   // Release 0.2.0 has no journal to return to, if it takes over during a snapshot that undoes an uncommitted entry.
   const bool needs_commit = assignment_.feature_level < FeatureLevel::release_0_3;
   for (const auto& [member, sender] : senders_) {

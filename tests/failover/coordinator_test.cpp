@@ -261,7 +261,8 @@ TEST_F(GroupTest, SwitchoverPreparesTheSuccessorFirstAndKeepsBothStandbys) {
   advance_time(1100ms);
   EXPECT_EQ(get_phase(0), SwitchoverPhase::forwarding);
   EXPECT_TRUE(is_settled());
-  EXPECT_EQ(chosen_view.sequence, initial_view.sequence + 1);
+  // The first view only tests the voters' disks.
+  EXPECT_EQ(chosen_view.sequence, initial_view.sequence + 2);
 }
 
 TEST_F(GroupTest, SwitchoverWaitsForTheMinimumIntervalUnlessTheActiveIsLeaving) {

@@ -49,6 +49,11 @@ class GroupTest : public testing::Test, public SimulatedGroup {
   // Of both sets, if the view is joint.
   std::size_t count_voters() const { return chosen_view.voters.list_members().size(); }
 
+  void set_partitioned(int first, int second, bool is_cut = true) {
+    set_cut(first, second, is_cut);
+    set_cut(second, first, is_cut);
+  }
+
   void make_active_sole_member() {
     kill_node(1);
     kill_node(2);

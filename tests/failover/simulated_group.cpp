@@ -444,7 +444,15 @@ void SimulatedGroup::poll_replica(Relay& relay) {
     send_stream_message(relay.index, get_node_index(message.destination), std::move(message.payload));
   }
   relay.replica.apply_committed_entries();
-  const Progress progress = relay.replica.get_progress(get_local_time(relay.index));
+  Progress progress = relay.replica.get_progress(get_local_time(relay.index));
+  for (const VoterAddress& voter : relay.assignment.voters) {
+    const int index = get_node_index(voter.id);
+    const auto is_open = [](const Link& link) { return !link.is_cut && !link.is_stream_closed; };
+    // A witness answers on the same connection.
+    if (is_open(links[relay.index][index]) && (!is_witness(voter.id) || is_open(links[index][relay.index]))) {
+      progress.linked_voters.push_back(voter.id);
+    }
+  }
   if (std::exchange(relay.progress, progress) != progress) {
     post_in_order(relay, &Relay::heartbeat_thread, [&relay, progress] { relay.coordinator.handle_progress(progress); });
   }
@@ -455,7 +463,7 @@ void SimulatedGroup::deliver_stream_message(int source, int destination) {
   if (link.stream.empty()) {
     return;
   }
-  if (link.is_cut || link.is_stream_stalled) {
+  if (link.is_cut || link.is_stream_stalled || link.is_stream_closed) {
     schedule_task(20ms, [=, this] { deliver_stream_message(source, destination); });
     return;
   }

@@ -76,6 +76,8 @@ class SimulatedGroup : private Witness::Storage {
   struct Link {
     bool is_cut = false;
     bool is_stream_stalled = false;
+    // The same, but the relay knows it, as when a firewall refuses the connection.
+    bool is_stream_closed = false;
     Duration delay = 50us;
     Duration jitter = 50us;
     double loss = 0;

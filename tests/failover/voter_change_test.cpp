@@ -64,6 +64,87 @@ TEST_F(VoterChangeTest, RemovedVotersDoNotElectARemovedRelay) {
   EXPECT_EQ(wait_until([&] { return has_lease(2); }), Duration::max());
 }
 
+TEST_F(VoterChangeTest, ActiveThatAPeersFileOmitsMakesASwitchover) {
+  set_voter_configured(2, 0, false);
+  EXPECT_LT(measure_outage(500ms), 2ms);
+  EXPECT_EQ(chosen_view.cause, EpochCause::switchover);
+  set_voter_configured(1, 0, false);
+  EXPECT_EQ(measure_outage(), 0ms);
+  EXPECT_EQ(chosen_view.epoch, Epoch{2});
+  EXPECT_EQ(count_voters(), 4U);
+}
+
+TEST_F(VoterChangeTest, FilesThatOmitEachOtherDoNotMoveTheRole) {
+  for (const int index : {0, 1, 2}) set_voter_configured(index, (index + 1) % 3, false);
+  EXPECT_EQ(measure_outage(), 0ms);
+  EXPECT_EQ(chosen_view.epoch, initial_view.epoch);
+}
+
+TEST_F(VoterChangeTest, ActiveWhoseIdHasMovedToAnotherHostMakesASwitchover) {
+  for (const int index : {1, 2}) {
+    std::vector<VoterAddress> voters = list_voters(index);
+    voters.front().control.address = voters.front().media->address = Ipv4Address{kMaxNodeCount - 1};
+    ASSERT_TRUE(get_coordinator(index).set_voters(voters));
+  }
+  EXPECT_LT(measure_outage(500ms), 2ms);
+  EXPECT_EQ(chosen_view.cause, EpochCause::switchover);
+  EXPECT_EQ(get_relay(1).assignment.voters.front().control.address, Ipv4Address{kMaxNodeCount - 1});
+}
+
+TEST_F(VoterChangeTest, RemovedStandbyStaysUntilItsReplacementHasTheLog) {
+  kill_node(2);
+  configure_voters({2}, false);
+  advance_time(500ms);
+  ASSERT_EQ(count_voters(), 4U);
+  set_voter_configured(0, 2, true);
+  set_voter_configured(0, 1, false);
+  advance_time(2s);
+  EXPECT_EQ(count_voters(), 4U);
+  EXPECT_TRUE(chosen_view.has_standby(get_relay(1).member));
+  EXPECT_TRUE(get_coordinator(0).get_status().quorum.survives_active);
+
+  set_voter_configured(2, 1, false);
+  start_node(2);
+  EXPECT_EQ(measure_outage(), 0ms);
+  EXPECT_THAT(chosen_view.standbys, testing::ElementsAre(get_relay(2).member));
+  EXPECT_FALSE(chosen_view.voters.contains(VoterId{1}));
+}
+
+// Relay 2 is to replace relay 1, and has not started.
+class ReplacementTest : public VoterChangeTest {
+ protected:
+  ReplacementTest() : VoterChangeTest({3, 1}) {}
+
+  void SetUp() override {
+    GroupTest::SetUp();
+    kill_node(2);
+    configure_voters({2}, false);
+    advance_time(500ms);
+    set_voter_configured(0, 2, true);
+    for (const int index : {0, 2}) set_voter_configured(index, 1, false);
+    advance_time(500ms);
+    ASSERT_EQ(count_voters(), 3U);
+  }
+};
+
+TEST_F(ReplacementTest, CompletesAfterACrashOfTheActive) {
+  kill_node(0);
+  ASSERT_LT(wait_until_takeover(), 20ms);
+  start_node(0);
+  advance_time(500ms);
+  EXPECT_TRUE(is_serving(0));
+  start_node(2);
+  advance_time(500ms);
+  EXPECT_EQ(format_voter_names(chosen_view.voters.list_members()), "relay-0,relay-2,witness-3");
+}
+
+TEST_F(ReplacementTest, RestartedRelayFormsAMajorityWithAVoterThatItsFileOmits) {
+  kill_node(3);
+  advance_time(200ms);
+  start_node(0);
+  EXPECT_LT(measure_outage(), 100ms);
+}
+
 TEST_F(VoterChangeTest, SuccessorCompletesAChangeThatTheActiveHasBegun) {
   for (SimulatedDisk& disk : disks) disk.sync_delay = 5ms;
   configure_voters({3, 4}, false);

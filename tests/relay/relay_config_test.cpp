@@ -38,9 +38,10 @@ class RelayConfigTest : public testing::Test {
 
 TEST_F(RelayConfigTest, ReadsPackagedExample) {
   const RelayConfig config = parse_example().value();
-  EXPECT_EQ(config.peers.at(1).replication, parse_endpoint("192.0.2.12:7401"));
-  EXPECT_EQ(config.peers.at(3), (PeerConfig{failover::make_witness_id(1), *parse_endpoint("192.0.2.31:7300"),
-                                            *parse_endpoint("198.51.100.31:7300")}));
+  EXPECT_EQ(config.failover.voters.at(1).replication, *parse_endpoint("192.0.2.12:7401"));
+  EXPECT_EQ(config.failover.voters.at(3),
+            (failover::VoterAddress{failover::make_witness_id(1), *parse_endpoint("192.0.2.31:7300"),
+                                    *parse_endpoint("198.51.100.31:7300")}));
   EXPECT_EQ(config.dataplane.media_address, parse_ipv4_address("198.51.100.10"));
   EXPECT_EQ(config.dataplane.on_link_prefix, parse_ipv4_prefix("198.51.100.0/24"));
   EXPECT_EQ(config.control.virtual_endpoints, VirtualEndpointSpace{*parse_ipv4_address("198.51.100.64")});

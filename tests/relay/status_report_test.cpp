@@ -19,6 +19,7 @@ TEST(StatusReport, StandbyWithoutMediaOrHeartbeatsIsUnhealthy) {
   const failover::Member peer{RelayId{1}, Incarnation{2}};
   EXPECT_TRUE(is_standby_healthy({}, self, self));
   EXPECT_FALSE(is_standby_healthy({.health = Health::no_media}, self, self));
+  EXPECT_FALSE(is_standby_healthy({.quorum = {.relays_without_quorum = {self.relay}}}, self, self));
   EXPECT_TRUE(is_standby_healthy({.peers = {{peer, true, Health::healthy}}}, self, peer));
   EXPECT_FALSE(is_standby_healthy({.peers = {{peer, true, Health::no_media}}}, self, peer));
   EXPECT_FALSE(is_standby_healthy({.peers = {{peer, false, Health::healthy}}}, self, peer));

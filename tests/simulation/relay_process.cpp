@@ -150,7 +150,8 @@ void RelayProcess::report_recovery_result(const Result<>& result) {
 
 bool RelayProcess::needs_witness(HostIndex witness) const {
   return !environment_.omitted_witnesses.contains({host, witness}) ||
-         std::ranges::count(assignment_.voters, environment_.topology.get_voter_id(witness)) > 0;
+         std::ranges::count(assignment_.voters, environment_.topology.get_voter_id(witness),
+                            &failover::VoterAddress::id) > 0;
 }
 
 void RelayProcess::reload_voters() {
