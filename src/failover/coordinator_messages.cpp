@@ -70,10 +70,10 @@ void Coordinator::refuse_request(const Heartbeat& request, Route source) {
   // An earlier release takes this for an ordinary reply, provided that it has a RelayState and no unknown feature
   // level.
   reply.relay = {.incarnation = state_.config.self.incarnation,
-                 .view = state_.view,
+                 .view = check_feature_level(request, state_.view) ? state_.view : std::nullopt,
                  .configured_voters = state_.list_configured_voters()};
-  for (std::optional<View>* view : {&reply.relay->view, &std::get<VoteReply>(reply.body).view}) {
-    if (*view) (*view)->feature_level = std::min((*view)->feature_level, request.feature_level);
+  if (std::optional<View>& view = std::get<VoteReply>(reply.body).view) {
+    view->feature_level = std::min(view->feature_level, request.feature_level);
   }
   datagrams_.push_back({source, codec_.encode_heartbeat(reply), true});
 }

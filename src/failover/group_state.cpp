@@ -160,7 +160,10 @@ bool GroupState::was_relay_seen(RelayId relay, TimePoint time) const {
 FeatureLevel GroupState::compute_feature_level() const {
   FeatureLevel level = config.feature_level;
   for (const auto& [id, link] : links) {
-    if (link.is_configured) level = std::min(level, link.get_feature_level());
+    // The quorum may need a removed voter until the change is complete. At level 0, only stopping it ends that.
+    if (link.is_configured || link.get_silence(get_running_time()) < kAbsenceTimeout) {
+      level = std::min(level, link.get_feature_level());
+    }
   }
   return view ? std::max(level, view->feature_level) : level;
 }

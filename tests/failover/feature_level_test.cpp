@@ -27,6 +27,20 @@ TEST(FeatureLevel, RisesOnceEveryVoterReportsIt) {
   EXPECT_EQ(group.violation, "");
 }
 
+TEST(FeatureLevel, RisesOnlyAfterTheRemovedVotersOfALowerLevelHaveLeft) {
+  SimulatedGroup group(1, {3, 0});
+  group.edit_config = [](Config& config) { config.feature_level = FeatureLevel::release_0_3; };
+  for (const int index : {1, 2}) group.start_node(index);
+  group.advance_time(1s);
+  ASSERT_TRUE(group.is_serving(0));
+  ASSERT_EQ(group.chosen_view.feature_level, FeatureLevel::release_0_3);
+  for (const int index : {1, 2}) group.set_voter_configured(0, index, false);
+  EXPECT_EQ(group.wait_until([&] { return !group.is_serving(0); }), Duration::max());
+  EXPECT_EQ(group.chosen_view.voters.list_members().size(), 1U);
+  EXPECT_EQ(group.chosen_view.feature_level, kFeatureLevel);
+  EXPECT_EQ(group.violation, "");
+}
+
 using FeatureLevelTest = GroupTest;
 
 TEST_F(FeatureLevelTest, RelayBelowTheLevelIsRefusedAndDoesNotLowerIt) {
