@@ -102,6 +102,7 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   }
   if (const auto* reply = std::get_if<dataplane::LegStatisticsReply>(&event)) responses_.handle_statistics(*reply);
   if (const auto* report = std::get_if<dataplane::NextHopDelay>(&event)) responses_.record_path_delay(*report, now);
+  if (const auto* report = std::get_if<dataplane::PathChecked>(&event)) responses_.handle_path_check(*report);
   if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event); reply != nullptr && !dataplane_role_.is_active) {
     // No media packet accompanies a standby's probe, so each reply counts as progress.
     if (const rules::Engine* engine = find_replying_engine(get_table(), *reply))

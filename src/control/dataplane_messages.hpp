@@ -139,6 +139,23 @@ struct Barrier {
   bool is_urgent = true;
 };
 
+// A path that holds packets for longer looks like one that has lost them.
+inline constexpr Duration kPathCheckTimeout = 2s;
+
+// Answered by PathChecked for each of `addresses`, once a probe that was sent after this command has been answered: by
+// that SBC, or by its next hop if it answers none. The timeout is kPathCheckTimeout, or 1.5 round trips if that is more.
+struct CheckPaths {
+  // Increases with each command.
+  std::uint64_t number = 0;
+  std::vector<Ipv4Address> addresses;
+};
+
+// A worker has sent an echo request to an address behind the gateway that has not answered the previous one. Dataplane
+// passes this event to the workers as a command, and not to the control thread.
+struct SbcProbed {
+  Ipv4Address address{};
+};
+
 // Sends one health probe to every engine.
 struct SendProbes {
   std::uint64_t sequence_number = 0;
@@ -192,7 +209,7 @@ struct ControlDatagram {
 
 using Command = std::variant<SetLeg, SetPins, ClearLeg, SetMapping, ClearAll, SetEngine, ExpectRepin, SetRole,
                              PrefaultFramePool, SetGroupClock, Barrier, SendProbes, QueryLegStatistics, ControlDatagram,
-                             SetDrainedEngines, CheckHolder, CheckFence>;
+                             SetDrainedEngines, CheckHolder, CheckFence, CheckPaths, SbcProbed>;
 
 // Asks for a new anchor or checkpoint to be committed. SetMapping answers it, unless `epoch`, `ssrc` or `pin_token`
 // is no longer current; then a SetRole, ClearLeg or SetLeg is on its way.
@@ -208,6 +225,12 @@ struct MappingProposal {
 
 struct BarrierReached {
   std::uint64_t sequence_number = 0;
+};
+
+// Ends all checks of `address` up to `number`. It does not wake the control thread.
+struct PathChecked {
+  Ipv4Address address{};
+  std::uint64_t number = 0;
 };
 
 // An engine's authenticated answer to SendProbes. It does not wake the control thread.
@@ -312,6 +335,6 @@ struct FenceConfirmed {
 
 using Event = std::variant<MappingProposal, BarrierReached, ProbeReply, LegIdle, SourceConfirmed, LegStatisticsReply,
                            HigherEpochSeen, OrphanPacket, NextHopDelay, ControlDatagram, CandidateHeard, WrongSource,
-                           FenceConfirmed>;
+                           FenceConfirmed, PathChecked, SbcProbed>;
 
 }  // namespace pomona::dataplane

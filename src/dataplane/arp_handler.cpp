@@ -13,16 +13,18 @@ void ArpHandler::handle_frame(const packet::EthernetFrame& frame) {
   if (message.sender_mac == context_.mac) return;
   if (context_.config.endpoint_space.contains(message.sender_address)) return handle_address_conflict(*packet);
 
-  if (const NeighborBinding binding{message.sender_address, message.sender_mac}; neighbors_.admit_binding(binding)) {
+  const bool is_reply = message.operation == packet::ArpOperation::reply;
+  const NeighborBinding binding{message.sender_address, message.sender_mac,
+                                is_reply && message.target_address == context_.config.media_address};
+  if (neighbors_.admit_binding(binding)) {
+    if (is_reply) path_checker_.record_arp_reply(message);
     for (WorkerChannel& channel : context_.shared.channels) channel.bindings.push(binding);
     has_new_bindings_ = true;
   }
-  if (message.operation == packet::ArpOperation::request) {
-    return answer_request(message, frame.header.source);
-  }
+  if (!is_reply) return answer_request(message, frame.header.source);
   link_monitor_.record_reply_destination(frame.header.destination);
   fence_check_.handle_reply(message);
-  if (message.target_address == context_.config.media_address) {
+  if (binding.is_reply) {
     link_monitor_.record_arp_reply(message.sender_address);
     neighbors_.report_reply_delay(message.sender_address, link_monitor_.get_empty_queue_time());
   }

@@ -3,18 +3,20 @@
 
 #include "dataplane/fence_check.hpp"
 #include "dataplane/link_monitor.hpp"
+#include "dataplane/path_checker.hpp"
 
 namespace pomona::dataplane {
 
 class ArpHandler {
  public:
   ArpHandler(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors, Announcer& announcer,
-             LinkMonitor& link_monitor)
+             LinkMonitor& link_monitor, PathChecker& path_checker)
       : context_(context),
         transmitter_(transmitter),
         neighbors_(neighbors),
         announcer_(announcer),
-        link_monitor_(link_monitor) {}
+        link_monitor_(link_monitor),
+        path_checker_(path_checker) {}
 
   // Worker 0 only. What it learns goes to WorkerChannel::bindings of every worker.
   void handle_frame(const packet::EthernetFrame& frame);
@@ -32,6 +34,7 @@ class ArpHandler {
   NeighborTable& neighbors_;
   Announcer& announcer_;
   LinkMonitor& link_monitor_;
+  PathChecker& path_checker_;
   FenceCheck fence_check_{context_, neighbors_, announcer_};
   bool has_new_bindings_ = false;
   Epoch conflicting_epoch_{};

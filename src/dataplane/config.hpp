@@ -63,6 +63,9 @@ struct DataplaneConfig {
   // While its SBC is unreachable, a leg is idle only after this long.
   Duration hold_timeout = 3600s;
 
+  Ipv4Address get_next_hop_address(Ipv4Address destination) const {
+    return on_link_prefix.contains(destination) ? destination : gateway.value_or(destination);
+  }
   MacAddress get_virtual_mac() const { return derive_mac_address(0x56, endpoint_space.first_address); }
   // The address with which this relay proves that its port accepts a second MAC.
   MacAddress get_test_mac() const { return derive_mac_address(0x54, media_address); }

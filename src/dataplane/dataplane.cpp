@@ -15,7 +15,8 @@ constexpr std::uint64_t kCommandsPerWake = 256;
 
 bool is_table_update(const Command& command) {
   return std::holds_alternative<SetLeg>(command) || std::holds_alternative<ClearLeg>(command) ||
-         std::holds_alternative<SetMapping>(command) || std::holds_alternative<SetGroupClock>(command);
+         std::holds_alternative<SetMapping>(command) || std::holds_alternative<SetGroupClock>(command) ||
+ std::holds_alternative<SbcProbed>(command);
 }
 
 // The control thread's end of one worker's queues.
@@ -107,7 +108,8 @@ void Dataplane::submit_command(const Command& command) {
   const auto route_command = [&]<typename Body>(const Body& body) {
     if constexpr (requires { body.slot; }) {
       links[get_steering_bucket(body.slot) % links.size()].submit_command(command);
-    } else if constexpr (std::is_same_v<Body, ControlDatagram>) {
+    } else if constexpr (std::is_same_v<Body, ControlDatagram> || std::is_same_v<Body, CheckPaths> ||
+ std::is_same_v<Body, SbcProbed>) {
       links[0].submit_command(command);
     } else if constexpr (std::is_same_v<Body, SendProbes>) {
       state_->shared.probe_sequence_number = body.sequence_number;
@@ -139,6 +141,7 @@ void Dataplane::poll_events(std::vector<Event>& events) {
       if (const auto* datagram = std::get_if<ControlDatagram>(&event)) {
         shared.queued_datagram_size -= datagram->payload.size();
       }
+      if (const auto* notice = std::get_if<SbcProbed>(&event)) return submit_command(*notice);
       if (!std::holds_alternative<BarrierReached>(event) || state_->record_barrier(index)) {
         events.push_back(std::move(event));
       }

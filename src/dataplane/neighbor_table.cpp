@@ -32,7 +32,7 @@ std::uint32_t get_time_ms(TimePoint time) { return static_cast<std::uint32_t>(ti
 
 NeighborIndex NeighborTable::acquire_next_hop(Ipv4Address destination) {
   if (destination == Ipv4Address{}) return NeighborIndex::none;
-  const Ipv4Address address = get_next_hop_address(destination);
+  const Ipv4Address address = context_.config.get_next_hop_address(destination);
   const auto found = indexes_.find(address);
   const NeighborIndex index = found != indexes_.end() ? found->second : add_neighbor(address);
   if (index != NeighborIndex::none) {
@@ -42,13 +42,8 @@ NeighborIndex NeighborTable::acquire_next_hop(Ipv4Address destination) {
   return index;
 }
 
-Ipv4Address NeighborTable::get_next_hop_address(Ipv4Address destination) const {
-  const DataplaneConfig& config = context_.config;
-  return config.on_link_prefix.contains(destination) ? destination : config.gateway.value_or(destination);
-}
-
 const Neighbor& NeighborTable::find_next_hop(Ipv4Address destination) const {
-  const auto found = indexes_.find(get_next_hop_address(destination));
+  const auto found = indexes_.find(context_.config.get_next_hop_address(destination));
   return neighbors_[to_underlying(found != indexes_.end() ? found->second : NeighborIndex::none)];
 }
 
@@ -91,8 +86,11 @@ NeighborIndex NeighborTable::learn_binding(const NeighborBinding& binding, Frame
   Neighbor& neighbor = get_neighbor(found->second);
   neighbor.mac = binding.mac;
   neighbor.is_resolved = true;
-  neighbor.next_request_time = context_.now + get_refresh_interval(binding.address);
-  neighbor.request_interval = {};
+  // Only a reply measures the round trip.
+  if (binding.is_reply) {
+    neighbor.next_request_time = context_.now + get_refresh_interval(binding.address);
+    neighbor.request_interval = {};
+  }
   pool_.prepend_frames(neighbor.held_frames, backlog);
   return found->second;
 }

@@ -89,7 +89,6 @@ class NeighborTable {
   }
 
  private:
-  Ipv4Address get_next_hop_address(Ipv4Address destination) const;
   NeighborIndex add_neighbor(Ipv4Address address);
   void hold_frame(Neighbor& neighbor, Bytes frame);
   void send_due_request(Neighbor& neighbor);

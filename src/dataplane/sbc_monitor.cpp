@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "packet/icmp.hpp"
+#include "dataplane/echo_probe.hpp"
 
 namespace pomona::dataplane {
 namespace {
@@ -23,8 +23,8 @@ constexpr Duration kSilenceTimeout = 150ms;
 
 }  // namespace
 
-SbcMonitor::SbcMonitor(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors)
-    : context_(context), transmitter_(transmitter), neighbors_(neighbors) {}
+SbcMonitor::SbcMonitor(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors, PathChecker& path_checker)
+    : context_(context), transmitter_(transmitter), neighbors_(neighbors), path_checker_(path_checker) {}
 
 void SbcMonitor::replace_address(Ipv4Address previous, Ipv4Address address) {
   if (previous == address) return;
@@ -62,6 +62,8 @@ void SbcMonitor::run_round() {
                probe_count < kMaxProbesPerRound && send_probe(address)) {
       ++probe_count;
       sbc.next_probe_time = context_.now + kProbeInterval;
+      const bool has_answered = sbc.reply_time > context_.now - 2 * kProbeInterval;
+      if (is_routed(address) && !has_answered && context_.has_bulk_event_space()) context_.queue_event(SbcProbed{address});
     }
   }
 }
@@ -79,16 +81,9 @@ void SbcMonitor::probe_major_sbcs() {
     counts.unconfirmed += sbc.outage_time > context_.now - kConfirmationDelay ? leg_count : 0;
 
     // Every worker learns of every reply, so one request per interval serves them all.
-    auto& requests = context_.shared.recent_echo_requests;
-    std::atomic<RecentRequest>& request = requests[to_underlying(address) % requests.size()];
-    const RecentRequest previous = request;
-    const std::uint32_t time_ms = compute_token(context_.now);
     const bool is_retry = sbc.silence >= kRetrySilence && sbc.silence < kSilenceTimeout + kMajorProbeInterval;
-    const Duration age = previous.address == address
-                             ? Duration(static_cast<std::int32_t>(time_ms - previous.time_ms) * 1ms)
-                             : context_.now - sbc.probe_time;
-    if (abs(age) < (is_retry ? kRetryInterval : kMajorProbeInterval) || !send_probe(address)) continue;
-    request = {address, time_ms};
+    const Duration age = get_echo_request_age(context_, address, sbc.probe_time);
+    if (age < (is_retry ? kRetryInterval : kMajorProbeInterval) || !send_probe(address)) continue;
     sbc.probe_time = context_.now;
   }
   publish_leg_counts(counts);
@@ -96,15 +91,8 @@ void SbcMonitor::probe_major_sbcs() {
 
 bool SbcMonitor::send_probe(Ipv4Address address) {
   const Neighbor& next_hop = neighbors_.find_next_hop(address);
-  if (!next_hop.is_resolved) return false;
-  // The probe shares the queues of the media.
-  const packet::Ipv4Header header{.source = context_.config.media_address,
-                                  .destination = address,
-                                  .protocol = packet::IpProtocol::icmp,
-                                  .dscp = packet::kDscpExpeditedForwarding};
-  packet::write_echo(transmitter_.allocate_ipv4(Fencing::exempt, next_hop.mac, header, packet::kEchoSize),
-                     {packet::Echo::Type::request, compute_token(context_.now)});
-  return true;
+  if (next_hop.is_resolved) send_echo_request(context_, transmitter_, next_hop.mac, address);
+  return next_hop.is_resolved;
 }
 
 void SbcMonitor::publish_leg_counts(const LegCounts& counts) {
@@ -117,17 +105,13 @@ void SbcMonitor::publish_leg_counts(const LegCounts& counts) {
 }
 
 bool SbcMonitor::handle_echo_reply(const packet::Ipv4Packet& packet, TimePoint min_arrival_time) {
-  const std::optional<packet::Echo> echo = packet::parse_echo(packet);
-  if (!echo || echo->type != packet::Echo::Type::reply || packet.header.destination != context_.config.media_address) {
-    return false;
-  }
-  const Duration age = (compute_token(context_.now) - echo->token) * 1ms;
-  if (age > kProbeInterval) return false;
-  for (WorkerChannel& channel : context_.shared.channels) channel.bindings.push({packet.header.source});
-  if (!is_routed(packet.header.source)) return true;
+  const std::optional<TimePoint> request_time = find_echo_request_time(context_, packet);
+  if (!request_time) return false;
+  const Ipv4Address address = packet.header.source;
+  for (WorkerChannel& channel : context_.shared.channels) channel.bindings.push({address});
+  path_checker_.record_echo_reply(address, *request_time);
   // The time for which the reply may have waited for this worker is no delay of the path.
-  const TimePoint request_time = context_.now - age;
-  neighbors_.report_delay(packet.header.source, std::max(min_arrival_time, request_time) - request_time);
+  neighbors_.report_delay(address, std::max(min_arrival_time, *request_time) - *request_time);
   return true;
 }
 
@@ -154,14 +138,6 @@ TimePoint SbcMonitor::get_outage_time(Ipv4Address address) const {
   const auto entry = sbcs_.find(address);
   if (entry == sbcs_.end()) return TimePoint::min();
   return entry->second.is_unreachable(context_.now) ? context_.now : entry->second.outage_end_time;
-}
-
-bool SbcMonitor::is_routed(Ipv4Address address) const {
-  return context_.config.gateway && !context_.config.on_link_prefix.contains(address);
-}
-
-std::uint32_t SbcMonitor::compute_token(TimePoint time) const {
-  return static_cast<std::uint32_t>(time.time_since_epoch() / 1ms + to_underlying(context_.config.incarnation));
 }
 
 }  // namespace pomona::dataplane

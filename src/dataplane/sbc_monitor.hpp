@@ -6,6 +6,7 @@
 #include <absl/container/btree_map.h>
 
 #include "dataplane/neighbor_table.hpp"
+#include "dataplane/path_checker.hpp"
 
 namespace pomona::dataplane {
 
@@ -14,7 +15,7 @@ inline constexpr Duration kSbcTimeout = 13s;
 
 class SbcMonitor {
  public:
-  SbcMonitor(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors);
+  SbcMonitor(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors, PathChecker& path_checker);
 
   // A leg's remote address changes. Address 0 stands for none.
   void replace_address(Ipv4Address previous, Ipv4Address address);
@@ -61,13 +62,12 @@ class SbcMonitor {
   // Returns false if the next hop is unresolved.
   bool send_probe(Ipv4Address address);
   void publish_leg_counts(const LegCounts& counts);
-  bool is_routed(Ipv4Address address) const;
-  // Returns the time in milliseconds, plus an offset that other hosts cannot guess.
-  std::uint32_t compute_token(TimePoint time) const;
+  bool is_routed(Ipv4Address address) const { return context_.config.get_next_hop_address(address) != address; }
 
   WorkerContext& context_;
   Transmitter& transmitter_;
   NeighborTable& neighbors_;
+  PathChecker& path_checker_;
   absl::flat_hash_map<Ipv4Address, Sbc> sbcs_;
   absl::btree_map<Ipv4Address, MajorSbc> major_sbcs_;
   int leg_count_ = 0;

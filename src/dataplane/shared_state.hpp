@@ -21,6 +21,8 @@ namespace pomona::dataplane {
 struct NeighborBinding {
   Ipv4Address address{};
   MacAddress mac{};
+  // It answers an ARP request for which this relay measures the round trip.
+  bool is_reply = false;
 };
 
 struct alignas(8) RecentRequest {

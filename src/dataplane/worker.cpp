@@ -206,6 +206,7 @@ void Worker::run_timers(bool is_forwarding) {
   media_reassembler_.expire_datagrams();
   neighbors_.refresh_neighbors();
   sbcs_.send_due_probes();
+  path_checker_.continue_checks();
   link_monitor_.check_link();
   receive_queue_monitor_.check_queues();
   if (!kernel_flows_) return;

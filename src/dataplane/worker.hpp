@@ -38,6 +38,8 @@ class Worker {
   }
   void apply_command(const SetMapping& command) { legs_.set_mapping(command); }
   void apply_command(const CheckHolder& command) { legs_.check_holder(command); }
+  void apply_command(const CheckPaths& command) { path_checker_.start_checks(command); }
+  void apply_command(const SbcProbed& command) { path_checker_.record_echo_request(command.address); }
   void apply_command(const SetEngine& command);
   void apply_command(const SetDrainedEngines& command);
   void apply_command(const ExpectRepin& command);
@@ -102,14 +104,15 @@ class Worker {
   ReceiveQueueMonitor receive_queue_monitor_{context_, transmitter_, link_monitor_};
   VirtualMacMonitor virtual_mac_monitor_{context_, link_monitor_};
   Announcer announcer_{context_, transmitter_, neighbors_};
-  ArpHandler arp_handler_{context_, transmitter_, neighbors_, announcer_, link_monitor_};
+  PathChecker path_checker_{context_, transmitter_};
+  ArpHandler arp_handler_{context_, transmitter_, neighbors_, announcer_, link_monitor_, path_checker_};
   EngineTable engines_{context_, transmitter_, neighbors_, link_monitor_};
   LinkSocket link_socket_{context_, transmitter_, neighbors_};
   ControlSocket control_socket_{context_, transmitter_, neighbors_};
   Reassembler media_reassembler_{context_, {kMaxIpv4PayloadSize, 1024, 100ms}};
   VoteSocket vote_socket_{context_, transmitter_, neighbors_};
   FlowTable table_{context_.config.endpoint_space.get_slot_count()};
-  SbcMonitor sbcs_{context_, transmitter_, neighbors_};
+  SbcMonitor sbcs_{context_, transmitter_, neighbors_, path_checker_};
   LegManager legs_{context_, table_, neighbors_, sbcs_, pool_, backlog_};
   // Empty unless the port forwards in the kernel.
   std::optional<KernelFlows> kernel_flows_;

@@ -21,6 +21,8 @@ class Host {
   // Starts a drain after the committed changes, and returns its number. Drains finish in order.
   virtual std::uint64_t start_drain() = 0;
   virtual bool is_drain_finished(std::uint64_t number) const = 0;
+  // Like is_drain_finished, except for the endpoints that are still draining, because their paths are slow.
+  virtual bool has_drain_interval_ended(std::uint64_t number) const = 0;
 
   // Leads to Node::detach_silent_leg if `leg` receives nothing from its SBC.
   virtual void check_silence(const rules::Leg& leg, Endpoint endpoint) = 0;

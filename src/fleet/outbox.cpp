@@ -12,7 +12,7 @@ void Outbox::add_after_drain(GroupId receiver, Message message) {
 
 void Outbox::add_when_silent(GroupId receiver, Message message) {
   const bool is_silent =
-      first_drain_ && host_.is_drain_finished(*first_drain_) && !host_.is_draining(get_endpoint(message));
+      first_drain_ && host_.has_drain_interval_ended(*first_drain_) && !host_.is_draining(get_endpoint(message));
   is_silent ? add_after_commit(receiver, std::move(message)) : add_after_drain(receiver, std::move(message));
 }
 
@@ -34,24 +34,30 @@ void Outbox::send_messages(rules::Revision committed_revision) {
   for (; !uncommitted_batches_.empty() && uncommitted_batches_.front().revision <= committed_revision;
        uncommitted_batches_.pop_front()) {
     Batch& batch = uncommitted_batches_.front();
-    write_messages(batch.committed_messages);
+    for (const auto& [receiver, message] : batch.committed_messages) writer_.add_message(receiver, message);
     if (!batch.drained_messages.empty()) {
       draining_batches_.emplace_back(host_.start_drain(), std::move(batch.drained_messages));
     }
   }
-  for (; !draining_batches_.empty() && host_.is_drain_finished(draining_batches_.front().first);
+  for (; !draining_batches_.empty() && host_.has_drain_interval_ended(draining_batches_.front().first);
        draining_batches_.pop_front()) {
-    write_messages(draining_batches_.front().second);
+    auto& [number, messages] = draining_batches_.front();
+    for (auto& [receiver, message] : messages) {
+      if (message.endpoint() == 0 || host_.is_draining(get_endpoint(message))) {
+        slow_messages_.push_back({number, receiver, std::move(message)});
+      } else {
+        writer_.add_message(receiver, message);
+      }
+    }
+  }
+  for (; !slow_messages_.empty() && host_.is_drain_finished(slow_messages_.front().drain_number); slow_messages_.pop_front()) {
+    writer_.add_message(slow_messages_.front().receiver, slow_messages_.front().message);
   }
   writer_.send_datagrams([&](GroupId receiver, std::string payload) {
     if (const proto::FleetState::Member* member = host_.get_table().get_claims().find_member(receiver)) {
       host_.send_datagram(Ipv4Address{member->address()}, std::move(payload));
     }
   });
-}
-
-void Outbox::write_messages(const Messages& messages) {
-  for (const auto& [receiver, message] : messages) writer_.add_message(receiver, message);
 }
 
 }  // namespace pomona::fleet

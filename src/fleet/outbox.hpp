@@ -35,7 +35,11 @@ class Outbox {
     Messages drained_messages;
   };
 
-  void write_messages(const Messages& messages);
+  struct SlowMessage {
+    std::uint64_t drain_number = 0;
+    GroupId receiver{};
+    Message message;
+  };
 
   Host& host_;
   DatagramWriter writer_;
@@ -44,6 +48,8 @@ class Outbox {
   std::deque<Batch> uncommitted_batches_;
   // With the numbers of their drains.
   std::deque<std::pair<std::uint64_t, Messages>> draining_batches_;
+  // Those about an endpoint that has drained for longer than the drain interval, or about all endpoints.
+  std::deque<SlowMessage> slow_messages_;
   // Covers the packets of earlier actives, whose last teardowns this relay may know only from a snapshot.
   std::optional<std::uint64_t> first_drain_;
 };

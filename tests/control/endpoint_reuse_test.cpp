@@ -142,5 +142,58 @@ TEST_F(EndpointReuseTest, DrainIncludesDelayBeyondTheGatewayOnlyIfTheSbcAnswersP
   EXPECT_GT(measure_teardown("b"), kTransitTime);
 }
 
+TEST_F(EndpointReuseTest, DrainStaysLongAfterTheLongestSampleHasExpired) {
+  get_active().events.emplace_back(dataplane::NextHopDelay{kSbcAddress, false, 900ms});
+  for (int index = 0; index < 24; ++index) {
+    if (index % 4 == 1) get_active().events.emplace_back(dataplane::NextHopDelay{kSbcAddress, false, 600ms});
+    const Duration duration = measure_teardown(std::to_string(index));
+    ASSERT_GE(duration, 900ms) << "teardown " << index;
+    advance_time(2s - duration);
+  }
+  EXPECT_LT(measure_teardown("last"), 1s);
+}
+
+TEST_F(EndpointReuseTest, StalledPathDelaysOnlyTheResponsesForItsEndpoints) {
+  proto::Call other_call = describe_call("other", 1000);
+  set_endpoint(*other_call.mutable_legs(0)->mutable_remote(), {kSbcAddress + 1, 1000});
+  create_call(other_call, 0);
+  create_call(describe_call("old", 1000), 0);
+  get_active().stalled_address = kSbcAddress;
+  const std::array requests{submit_request(DeleteCall{"old"}), submit_request(DeleteCall{"old"}),
+                            submit_request(CreateCall{describe_call("new", 1000)})};
+  const RequestId other_request = submit_request(DeleteCall{"other"});
+  advance_time(130ms);
+  EXPECT_TRUE(is_answered(other_request));
+  advance_time(1s);
+  for (const RequestId request : requests) EXPECT_FALSE(is_answered(request));
+  get_active().events = std::exchange(get_active().stalled_checks, {});
+  advance_time(20ms);
+  for (const RequestId request : requests) EXPECT_TRUE(is_answered(request));
+}
+
+TEST_F(EndpointReuseTest, NewActiveWaitsForThePathOfItsPredecessorsTeardown) {
+  create_call(describe_call("old", 1000), 0);
+  for (const auto& relay : relays) relay->stalled_address = kSbcAddress;
+  submit_request(DeleteCall{"old"});
+  advance_time(300ms);
+  start_epoch(1, {0, 2});
+  wait_until_serving();
+  const RequestId request = submit_request(DeleteCall{"old"});
+  advance_time(1s);
+  EXPECT_FALSE(is_answered(request));
+  get_active().events = std::exchange(get_active().stalled_checks, {});
+  EXPECT_EQ(wait_for_response(request).outcome, Outcome::not_found);
+}
+
+TEST_F(EndpointReuseTest, TeardownOfASlowSbcDoesNotDelayReaping) {
+  create_call(describe_call("silent", 1002), 0);
+  advance_time(Config{}.idle_timeout);
+  get_active().events.emplace_back(dataplane::NextHopDelay{kSbcAddress, false, 800ms});
+  ASSERT_GE(measure_teardown("slow"), 1200ms);
+  get_active().events.emplace_back(dataplane::LegIdle{get_leg("silent").slot, get_leg("silent").ssrc, now, now});
+  advance_time(20ms);
+  EXPECT_THAT(list_calls(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace pomona::control

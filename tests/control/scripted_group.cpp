@@ -31,6 +31,11 @@ void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
   if (const auto* body = std::get_if<dataplane::Barrier>(&command)) {
     barriers.push_back({body->sequence_number});
   }
+  if (const auto* body = std::get_if<dataplane::CheckPaths>(&command)) {
+    for (const Ipv4Address address : body->addresses) {
+      (address == stalled_address ? stalled_checks : events).emplace_back(dataplane::PathChecked{address, body->number});
+    }
+  }
   if (auto* body = std::get_if<dataplane::CheckHolder>(&command);
       body != nullptr && !heard_slots.contains(body->slot)) {
     body->report.silent_holder = body->slot;

@@ -39,6 +39,9 @@ struct ScriptedRelay final : DiscardedEffects {
   // While true, the workers reach no barrier.
   bool has_stalled_worker = false;
   std::vector<dataplane::BarrierReached> barriers;
+  // The reports for the path to this SBC go to `stalled_checks` instead of `events`.
+  std::optional<Ipv4Address> stalled_address;
+  std::vector<dataplane::Event> stalled_checks;
   std::array<std::vector<std::string>, kVoterCount> peer_messages;
   std::array<std::vector<std::string>, kNodeCount> engine_messages;
   std::array<ConnectionId, kNodeCount> engine_connections{};

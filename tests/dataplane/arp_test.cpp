@@ -177,6 +177,17 @@ TEST_F(ArpTest, ReportsTheDelayOfASlowReply) {
   EXPECT_NEAR(report.round_trip_time / 1.0ms, 160, 30);
 }
 
+TEST_F(ArpTest, RequestsOfANeighborDoNotPostponeItsRefresh) {
+  submit_command(make_leg(1));
+  sent = {};
+  for (int count = 0; count < 4; ++count) {
+    receive_frame(make_arp_frame({{packet::ArpOperation::request, kBorder.mac, kBorder.address, {}, kBorder.address + 1}}));
+    advance_time(3s);
+  }
+  const auto get_target = [](const SentArp& arp) { return arp.packet.message.target_address; };
+  EXPECT_GE(std::ranges::count(sent.own_arp, kBorder.address, get_target), 1);
+}
+
 TEST_F(ArpTest, FirstHeldPacketEndsTheRequestBackoff) {
   hosts = {kPeer, kEngine};
   const SetLeg leg = make_leg(1);

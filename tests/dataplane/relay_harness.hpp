@@ -128,6 +128,8 @@ class RelayHarness {
   bool is_virtual_mac_frozen = false;
   // The echo requests of this worker are lost.
   std::optional<std::size_t> blocked_worker_index;
+  bool holds_arp_probe_replies = false;
+  std::vector<Frame> held_arp_probe_replies;
   bool commits_at_once = true;
   std::vector<Event> events;
   SentFrames sent;
@@ -142,7 +144,7 @@ class RelayHarness {
       check_invariant(proposal != nullptr ? !proposal->is_urgent
                                           : std::holds_alternative<ProbeReply>(event) ||
                                                 std::holds_alternative<SourceConfirmed>(event) ||
-                                                std::holds_alternative<OrphanPacket>(event) ||
+                                                std::holds_alternative<OrphanPacket>(event) || std::holds_alternative<PathChecked>(event) ||
                                                 std::holds_alternative<NextHopDelay>(event),
                       "a deferred event is not urgent");
     }
@@ -200,9 +202,13 @@ class RelayHarness {
     if (host == hosts.end() || (has_test_mac && !accepts_second_mac)) return true;
     if (is_echo_request && udp->payload[1] == blocked_worker_index) return true;
     Frame reply = is_echo_request ? make_udp_frame(*host, kEchoPort, udp->header.source, Frame{2, udp->payload[1]})
-                                  : make_arp_reply(*host);
+                                  : make_arp_frame({packet::make_arp_reply(arp->message, host->mac)});
     packet::store_mac_address(reply.data(), ethernet.source);
-    inject_frame(reply);
+    if (is_arp_probe && holds_arp_probe_replies && !has_test_mac) {
+      held_arp_probe_replies.push_back(std::move(reply));
+    } else {
+      inject_frame(reply);
+    }
     return true;
   }
 

@@ -50,14 +50,25 @@ class SbcMonitorTest : public testing::Test, protected RelayHarness {
     for (const TimePoint end_time = now + duration; now < end_time; advance_time(5ms)) {
       for (; answered_count_ < sent.echoes.size() && sent.echoes[answered_count_].time + round_trip_time <= now;
            ++answered_count_) {
-        if (is_reachable) receive_frame(make_echo_reply(sent.echoes[answered_count_].echo.token));
+        const SentEcho request = sent.echoes[answered_count_];
+        if (is_reachable && answers_echo) receive_frame(make_echo_reply(request.echo.token, request.header.destination));
       }
     }
   }
 
   bool is_idle() const { return !get_events<LegIdle>().empty(); }
 
+  // Returns how long a CheckPaths for the leg's SBC takes.
+  Duration measure_path_check(bool is_reachable, Duration round_trip_time = {}) {
+    const TimePoint start_time = now;
+    events.clear();
+    submit_command(CheckPaths{1, {leg.remote.address}});
+    while (get_events<PathChecked>().empty() && now < start_time + 10s) run_sbc(5ms, is_reachable, round_trip_time);
+    return now - start_time;
+  }
+
   SetLeg leg = make_leg(1);
+  bool answers_echo = true;
 
  private:
   std::size_t answered_count_ = 0;
@@ -114,6 +125,65 @@ TEST_P(SbcOutageTest, StandbyKnowsAfterItsTakeoverThatTheSbcHasAnswered) {
   EXPECT_FALSE(is_idle());
 }
 
+TEST_P(SbcOutageTest, PathCheckTakesOneRoundTripAndOneProbeInterval) {
+  run_sbc(3s, true);
+  EXPECT_LE(measure_path_check(true), 60ms);
+}
+
+TEST_P(SbcOutageTest, PathCheckIgnoresRepliesToRequestsFromBeforeIt) {
+  run_sbc(3s, true);
+  holds_arp_probe_replies = true;
+  run_sbc(200ms, true, 235ms);
+  EXPECT_THAT(measure_path_check(true, 235ms), testing::AllOf(testing::Ge(235ms), testing::Le(300ms)));
+}
+
+TEST_P(SbcOutageTest, PathCheckOfAnUnreachableSbcEndsAtItsTimeout) {
+  run_sbc(3s, true);
+  EXPECT_NEAR(measure_path_check(false) / 1.0ms, kPathCheckTimeout / 1ms, 10);
+}
+
+TEST_P(SbcOutageTest, PathCheckOutlastsARoundTripAboveItsTimeout) {
+  holds_arp_probe_replies = true;
+  run_sbc(10s, true, 2500ms);
+  EXPECT_GE(measure_path_check(true, 2500ms), 2500ms);
+}
+
+TEST_P(SbcOutageTest, PathCheckWaitsForTheFirstReplyOfANewSbc) {
+  holds_arp_probe_replies = true;
+  run_sbc(200ms, true, 600ms);
+  EXPECT_GE(measure_path_check(true, 600ms), 600ms);
+}
+
+TEST_P(SbcOutageTest, PathCheckOfAnSbcWithoutIcmpEndsWithTheArpReplyOfTheNextHop) {
+  answers_echo = false;
+  run_sbc(3s, true);
+  EXPECT_LT(measure_path_check(true), 80ms);
+  holds_arp_probe_replies = true;
+  events.clear();
+  submit_command(CheckPaths{2, {leg.remote.address}});
+  run_sbc(500ms, true);
+  submit_command(CheckPaths{3, {leg.remote.address}});
+  run_sbc(500ms, true);
+  EXPECT_THAT(get_events<PathChecked>(), IsEmpty());
+  ASSERT_EQ(held_arp_probe_replies.size(), 1U);
+  receive_frame(Frame(held_arp_probe_replies[0]));
+  run_sbc(100ms, true);
+  EXPECT_THAT(get_events<PathChecked>(), testing::ElementsAre(testing::Field(&PathChecked::number, 2)));
+}
+
+TEST_F(SbcMonitorTest, PathCheckOfAnAddressThatWasNeverResolvedEndsAtOnce) {
+  leg.remote.address = kBorder.address + 1;
+  submit_command(leg);
+  EXPECT_LE(measure_path_check(false), 10ms);
+}
+
+TEST_F(SbcMonitorTest, ReportsTheRoundTripOfAnEchoOnTheLink) {
+  leg.remote.address = kBorder.address;
+  submit_command(leg);
+  run_sbc(1s, true, 500ms);
+  EXPECT_NEAR(get_events<NextHopDelay>().at(0).round_trip_time / 1.0ms, 500, 10);
+}
+
 TEST_F(SbcMonitorTest, KnownIssueShortIdleTimeoutExpiresBeforeAnOutageIsNoticed) {
   leg.idle_timeout_s = 5;
   submit_command(leg);
@@ -138,7 +208,7 @@ TEST_F(SbcMonitorTest, IgnoresAReplyThatAnswersNoProbe) {
   Frame corrupt_reply = make_echo_reply(token);
   corrupt_reply.back() ^= 1;
   for (const Frame& frame : {make_echo_reply(token + 100'000), make_echo_reply(token - 100'000),
-                             make_echo_reply(token, kBorder.address), corrupt_reply}) {
+                             corrupt_reply}) {
     receive_frame(frame);
   }
   EXPECT_THAT(get_events<NextHopDelay>(), IsEmpty());

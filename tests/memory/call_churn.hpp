@@ -107,6 +107,8 @@ class ChurnRelay final : private control::Effects {
       sent_datagrams.push_back(std::move(*datagram));
     } else if (const auto* barrier = std::get_if<dataplane::Barrier>(&command)) {
       events_.emplace_back(dataplane::BarrierReached{barrier->sequence_number});
+    } else if (const auto* check = std::get_if<dataplane::CheckPaths>(&command)) {
+      for (const Ipv4Address address : check->addresses) events_.emplace_back(dataplane::PathChecked{address, check->number});
     } else if (const auto* probes = std::get_if<dataplane::SendProbes>(&command)) {
       for (const rules::Engine& engine : controller.get_table().get_engines().first(is_active_ ? kEngineCount : 0)) {
         events_.emplace_back(dataplane::ProbeReply{.engine = engine.get_index(),

@@ -57,6 +57,12 @@ bool has_opaque_leg(const auto& legs) {
   return std::ranges::any_of(legs, [](const rules::LegDescription& leg) { return leg.is_opaque; });
 }
 
+std::vector<Endpoint> list_endpoints(const rules::Rule& rule) {
+  std::vector<Endpoint> endpoints;
+  for (const rules::Leg& leg : rule.legs) endpoints.insert(endpoints.end(), {leg.remote, leg.remote_rtcp});
+  return endpoints;
+}
+
 bool restarts_service(const proto::Service& previous, const proto::Service& service) {
   return previous.type() != service.type() || previous.prompt() != service.prompt();
 }
@@ -196,6 +202,7 @@ PendingResponse CallService::execute(const UpdateCall& request) {
     // The original may have changed an endpoint, and may still be draining.
     PendingResponse result = describe_result(Outcome::duplicate, rule);
     result.waits_for_drain |= request.waits_for_drain;
+    if (request.waits_for_drain) result.drain_endpoints.reset();
     return result;
   }
   if (rule == nullptr) return {.response = make_not_found(call.get_id())};
@@ -270,6 +277,7 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
   }
   const GroupTime previous_service_start_time = rule.service_start_time;
   std::string previous_call(rule.call.get_bytes());
+  std::vector<Endpoint> endpoints = list_endpoints(rule);
   PendingResponse result = put_rule(std::move(state), call, route, request.fingerprint);
   result.undo->set_previous_call(std::move(previous_call));
   result.undo->set_suspended_leg_mask(suspended_leg_mask);
@@ -280,7 +288,11 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
                                                    adds_media(previous, next);
   if (!is_refusable) result.undo.reset();
   result.response.calls.front().description = call.serialized.get_bytes();
-  result.waits_for_drain |= releases_endpoint && request.waits_for_drain;
+  if (releases_endpoint && request.waits_for_drain) {
+    std::ranges::copy(list_endpoints(rule), std::back_inserter(endpoints));
+    result.waits_for_drain = true;
+    result.drain_endpoints = std::move(endpoints);
+  }
   return result;
 }
 
@@ -298,6 +310,7 @@ PendingResponse CallService::execute(const DeleteCall& request) {
     if (rule == nullptr) {
       result.response = make_not_found(request.id);
     } else {
+      if (request.waits_for_drain) result.drain_endpoints = list_endpoints(*rule);
       state_.erase_rule(
           *rule, request.fingerprint == Fingerprint::none ? proto::END_CAUSE_API_DELETE : proto::END_CAUSE_NG_DELETE);
       ++counters_.deleted_call_count;
@@ -647,6 +660,7 @@ PendingResponse CallService::describe_result(Outcome outcome, const rules::Rule*
   result.waits_for_drain = std::ranges::any_of(rule->legs, [&](const rules::Leg& leg) {
     return responses_.is_draining(leg.remote) || responses_.is_draining(leg.remote_rtcp);
   });
+  if (result.waits_for_drain) result.drain_endpoints = list_endpoints(*rule);
   return result;
 }
 

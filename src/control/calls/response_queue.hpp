@@ -4,6 +4,7 @@
 #include <map>
 
 #include "control/config.hpp"
+#include "control/endpoints/path_checks.hpp"
 #include "control/endpoints/path_delays.hpp"
 #include "control/table/transaction.hpp"
 #include "rules/endpoint_map.hpp"
@@ -12,6 +13,9 @@ namespace pomona::control {
 
 // Holds committed responses until they are safe to send: none may overtake a packet that was sent under an older rule,
 // by this relay or by the previous active.
+//
+// A drain lasts for the drain interval. An endpoint whose path is slow or unchecked by then goes on to a second queue,
+// with the responses that concern it, so that it delays no others.
 class ResponseQueue {
  public:
   ResponseQueue(const Config& config, Effects& effects) : config_(config), effects_(effects) {}
@@ -23,9 +27,13 @@ class ResponseQueue {
 
   // Starts a drain after the data plane commands that have been sent.
   void add_drain(std::vector<Endpoint> endpoints, std::vector<PendingResponse> responses);
-  // Like add_drain, without endpoints or responses. Returns the argument of is_drain_finished.
+  // Like add_drain, without endpoints or responses. Returns the argument of the next two.
   std::uint64_t add_empty_drain();
-  bool is_drain_finished(std::uint64_t number) const { return finished_drain_count_ >= number; }
+  bool has_drain_interval_ended(std::uint64_t number) const { return ended_interval_count_ >= number; }
+  // Returns whether the endpoints of all drains up to `number` have drained, the slow ones too.
+  bool is_drain_finished(std::uint64_t number) const {
+    return has_drain_interval_ended(number) && (slow_drains_.empty() || slow_drains_.front().number > number);
+  }
   // Sends a response that waits for no drain, unless responses are held.
   void add_response(PendingResponse pending);
   // Waits for nothing but the statistics, if `pending` includes them.
@@ -40,6 +48,7 @@ class ResponseQueue {
   void record_path_delay(const dataplane::NextHopDelay& report, TimePoint now) {
     path_delays_.record_sample(report, now);
   }
+  void handle_path_check(const dataplane::PathChecked& report) { path_checks_.handle_report(report); }
   void handle_statistics(const dataplane::LegStatisticsReply& reply);
   void send_drained_responses(TimePoint now);
 
@@ -59,19 +68,28 @@ class ResponseQueue {
 
  private:
   struct Drain {
+    std::uint64_t number = 0;
     std::uint64_t barrier = 0;
-    TimePoint deadline = TimePoint::max();
+    // Since then, no relay has sent to `endpoints` under an earlier rule.
+    TimePoint start_time;
+    std::uint64_t path_check = 0;
     // At most one poll before the drain was added.
     TimePoint creation_time;
     std::vector<Endpoint> endpoints;
     std::vector<PendingResponse> responses;
   };
 
+  void push_drain(std::vector<Endpoint> endpoints, std::vector<PendingResponse> responses);
   void start_drain_interval(Drain& drain, TimePoint now);
+  // Ends the drain of the endpoints that no packet can still reach, and removes them from `drain`.
+  void release_endpoints(Drain& drain, TimePoint now);
+  void end_drain_interval(Drain drain, TimePoint now);
+  void send_drained_response(PendingResponse pending);
 
   const Config& config_;
   Effects& effects_;
   PathDelays path_delays_;
+  PathChecks path_checks_{effects_};
   bool is_holding_ = false;
   TimePoint last_poll_time_;
   TimePoint last_delay_time_ = TimePoint::min();
@@ -81,7 +99,9 @@ class ResponseQueue {
   std::deque<Drain> drains_;
   // Number of drains at the front whose barrier has been reached.
   std::size_t started_drain_count_ = 0;
-  std::uint64_t finished_drain_count_ = 0;
+  std::uint64_t ended_interval_count_ = 0;
+  // What remains of the drains whose interval has ended.
+  std::deque<Drain> slow_drains_;
   std::size_t draining_response_count_ = 0;
   rules::EndpointMap<std::uint32_t, 0, 16> drain_counts_;
   std::map<RequestId, Response> responses_without_statistics_;

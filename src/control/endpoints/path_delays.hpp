@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <map>
-#include <span>
 
 #include "control/dataplane_messages.hpp"
 
@@ -13,46 +13,47 @@ class PathDelays {
  public:
   void record_sample(const dataplane::NextHopDelay& report, TimePoint now) {
     erase_expired_samples(now);
-    Sample& sample = samples_[report.is_gateway ? kAnyAddress : report.address];
-    if (sample.expiry_time <= now) sample = {};
-    if (report.round_trip_time * 5 / 4 >= sample.round_trip_time) sample.expiry_time = now + kSampleLifetime;
+    const std::int64_t period = now.time_since_epoch() / kPeriod;
+    Sample& sample = samples_[report.is_gateway ? kAnyAddress : report.address][period % kPeriodCount];
+    if (sample.expiry_time <= now) sample = {.expiry_time = TimePoint((period + kPeriodCount) * kPeriod)};
     sample.round_trip_time = std::max(sample.round_trip_time, report.round_trip_time);
   }
 
-  // Returns how long a packet may take to any of `endpoints`, with a margin for jitter; 0 if no path is slow.
-  Duration estimate_transit_time(std::span<const Endpoint> endpoints, TimePoint now) {
-    erase_expired_samples(now);
-    if (samples_.empty()) return {};
-    Duration round_trip_time = get_round_trip_time(kAnyAddress, now);
-    for (const Endpoint endpoint : endpoints) {
-      round_trip_time = std::max(round_trip_time, get_round_trip_time(endpoint.address, now));
-    }
-    return round_trip_time * 3 / 2;
+  // Returns how long a packet may take to `address`, with a margin for jitter; 0 if the path is not slow.
+  Duration estimate_transit_time(Ipv4Address address, TimePoint now) const {
+    return std::max(get_round_trip_time(kAnyAddress, now), get_round_trip_time(address, now)) * 3 / 2;
   }
 
  private:
   // The key of the gateway, whose delay applies to every destination.
   static constexpr Ipv4Address kAnyAddress{};
-  // At least three ARP refreshes.
-  static constexpr Duration kSampleLifetime = 35s;
+  // Each period has its own maximum, so that the end of the longest leaves the others. A sample lasts at least 35 s,
+  // which is three ARP refreshes.
+  static constexpr Duration kPeriod = 5s;
+  static constexpr std::int64_t kPeriodCount = 8;
 
   struct Sample {
     Duration round_trip_time{};
-    TimePoint expiry_time;
+    TimePoint expiry_time = TimePoint::min();
   };
 
   Duration get_round_trip_time(Ipv4Address address, TimePoint now) const {
+    Duration maximum{};
     const auto entry = samples_.find(address);
-    return entry != samples_.end() && entry->second.expiry_time > now ? entry->second.round_trip_time : Duration{};
+    if (entry == samples_.end()) return maximum;
+    for (const Sample& sample : entry->second) {
+      if (sample.expiry_time > now) maximum = std::max(maximum, sample.round_trip_time);
+    }
+    return maximum;
   }
 
   void erase_expired_samples(TimePoint now) {
     if (now < next_erasure_time_) return;
-    next_erasure_time_ = now + kSampleLifetime;
-    std::erase_if(samples_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+    next_erasure_time_ = now + kPeriodCount * kPeriod;
+    std::erase_if(samples_, [&](const auto& entry) { return get_round_trip_time(entry.first, now) == Duration{}; });
   }
 
-  std::map<Ipv4Address, Sample> samples_;
+  std::map<Ipv4Address, std::array<Sample, kPeriodCount>> samples_;
   TimePoint next_erasure_time_ = TimePoint::min();
 };
 

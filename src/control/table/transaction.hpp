@@ -28,6 +28,8 @@ struct PendingResponse {
   RequestId request{};
   Response response;
   bool waits_for_drain = false;
+  // The endpoints whose drains it waits for, beyond the drain interval. Without a value, it waits for all.
+  std::optional<std::vector<Endpoint>> drain_endpoints;
   bool includes_statistics = false;
   // The call that the response describes, if there is one.
   std::optional<rules::CallKey> call_key;
