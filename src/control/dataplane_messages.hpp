@@ -143,7 +143,8 @@ struct Barrier {
 inline constexpr Duration kPathCheckTimeout = 2s;
 
 // Answered by PathChecked for each of `addresses`, once a probe that was sent after this command has been answered: by
-// that SBC, or by its next hop if it answers none. The timeout is kPathCheckTimeout, or 1.5 round trips if that is more.
+// that SBC, or by its next hop if it answers none. The timeout is kPathCheckTimeout, or 1.5 round trips if that is
+// more.
 struct CheckPaths {
   // Increases with each command.
   std::uint64_t number = 0;

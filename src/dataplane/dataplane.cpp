@@ -16,7 +16,7 @@ constexpr std::uint64_t kCommandsPerWake = 256;
 bool is_table_update(const Command& command) {
   return std::holds_alternative<SetLeg>(command) || std::holds_alternative<ClearLeg>(command) ||
          std::holds_alternative<SetMapping>(command) || std::holds_alternative<SetGroupClock>(command) ||
- std::holds_alternative<SbcProbed>(command);
+         std::holds_alternative<SbcProbed>(command);
 }
 
 // The control thread's end of one worker's queues.
@@ -109,7 +109,7 @@ void Dataplane::submit_command(const Command& command) {
     if constexpr (requires { body.slot; }) {
       links[get_steering_bucket(body.slot) % links.size()].submit_command(command);
     } else if constexpr (std::is_same_v<Body, ControlDatagram> || std::is_same_v<Body, CheckPaths> ||
- std::is_same_v<Body, SbcProbed>) {
+                         std::is_same_v<Body, SbcProbed>) {
       links[0].submit_command(command);
     } else if constexpr (std::is_same_v<Body, SendProbes>) {
       state_->shared.probe_sequence_number = body.sequence_number;

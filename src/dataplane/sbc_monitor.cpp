@@ -23,7 +23,8 @@ constexpr Duration kSilenceTimeout = 150ms;
 
 }  // namespace
 
-SbcMonitor::SbcMonitor(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors, PathChecker& path_checker)
+SbcMonitor::SbcMonitor(WorkerContext& context, Transmitter& transmitter, NeighborTable& neighbors,
+                       PathChecker& path_checker)
     : context_(context), transmitter_(transmitter), neighbors_(neighbors), path_checker_(path_checker) {}
 
 void SbcMonitor::replace_address(Ipv4Address previous, Ipv4Address address) {
@@ -63,7 +64,8 @@ void SbcMonitor::run_round() {
       ++probe_count;
       sbc.next_probe_time = context_.now + kProbeInterval;
       const bool has_answered = sbc.reply_time > context_.now - 2 * kProbeInterval;
-      if (is_routed(address) && !has_answered && context_.has_bulk_event_space()) context_.queue_event(SbcProbed{address});
+      if (is_routed(address) && !has_answered && context_.has_bulk_event_space())
+        context_.queue_event(SbcProbed{address});
     }
   }
 }

@@ -50,7 +50,8 @@ void Outbox::send_messages(rules::Revision committed_revision) {
       }
     }
   }
-  for (; !slow_messages_.empty() && host_.is_drain_finished(slow_messages_.front().drain_number); slow_messages_.pop_front()) {
+  for (; !slow_messages_.empty() && host_.is_drain_finished(slow_messages_.front().drain_number);
+       slow_messages_.pop_front()) {
     writer_.add_message(slow_messages_.front().receiver, slow_messages_.front().message);
   }
   writer_.send_datagrams([&](GroupId receiver, std::string payload) {

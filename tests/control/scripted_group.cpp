@@ -33,7 +33,8 @@ void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
   }
   if (const auto* body = std::get_if<dataplane::CheckPaths>(&command)) {
     for (const Ipv4Address address : body->addresses) {
-      (address == stalled_address ? stalled_checks : events).emplace_back(dataplane::PathChecked{address, body->number});
+      (address == stalled_address ? stalled_checks : events)
+          .emplace_back(dataplane::PathChecked{address, body->number});
     }
   }
   if (auto* body = std::get_if<dataplane::CheckHolder>(&command);

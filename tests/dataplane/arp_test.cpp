@@ -181,7 +181,8 @@ TEST_F(ArpTest, RequestsOfANeighborDoNotPostponeItsRefresh) {
   submit_command(make_leg(1));
   sent = {};
   for (int count = 0; count < 4; ++count) {
-    receive_frame(make_arp_frame({{packet::ArpOperation::request, kBorder.mac, kBorder.address, {}, kBorder.address + 1}}));
+    receive_frame(
+        make_arp_frame({{packet::ArpOperation::request, kBorder.mac, kBorder.address, {}, kBorder.address + 1}}));
     advance_time(3s);
   }
   const auto get_target = [](const SentArp& arp) { return arp.packet.message.target_address; };

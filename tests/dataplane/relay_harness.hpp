@@ -144,7 +144,8 @@ class RelayHarness {
       check_invariant(proposal != nullptr ? !proposal->is_urgent
                                           : std::holds_alternative<ProbeReply>(event) ||
                                                 std::holds_alternative<SourceConfirmed>(event) ||
-                                                std::holds_alternative<OrphanPacket>(event) || std::holds_alternative<PathChecked>(event) ||
+                                                std::holds_alternative<OrphanPacket>(event) ||
+                                                std::holds_alternative<PathChecked>(event) ||
                                                 std::holds_alternative<NextHopDelay>(event),
                       "a deferred event is not urgent");
     }

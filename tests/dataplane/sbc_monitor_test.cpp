@@ -51,7 +51,8 @@ class SbcMonitorTest : public testing::Test, protected RelayHarness {
       for (; answered_count_ < sent.echoes.size() && sent.echoes[answered_count_].time + round_trip_time <= now;
            ++answered_count_) {
         const SentEcho request = sent.echoes[answered_count_];
-        if (is_reachable && answers_echo) receive_frame(make_echo_reply(request.echo.token, request.header.destination));
+        if (is_reachable && answers_echo)
+          receive_frame(make_echo_reply(request.echo.token, request.header.destination));
       }
     }
   }
@@ -207,8 +208,7 @@ TEST_F(SbcMonitorTest, IgnoresAReplyThatAnswersNoProbe) {
   const std::uint32_t token = sent.echoes.at(0).echo.token;
   Frame corrupt_reply = make_echo_reply(token);
   corrupt_reply.back() ^= 1;
-  for (const Frame& frame : {make_echo_reply(token + 100'000), make_echo_reply(token - 100'000),
-                             corrupt_reply}) {
+  for (const Frame& frame : {make_echo_reply(token + 100'000), make_echo_reply(token - 100'000), corrupt_reply}) {
     receive_frame(frame);
   }
   EXPECT_THAT(get_events<NextHopDelay>(), IsEmpty());

@@ -62,8 +62,10 @@ class ChurnRelay final : private control::Effects {
     }
     received_payloads.clear();
     control::prefetch_events(controller.get_table(), events_);
-    for (const dataplane::Event& event : events_) controller.handle_dataplane_event(event, now);
-    events_.clear();
+    // An event may cause others.
+    std::swap(events_, handled_events_);
+    for (const dataplane::Event& event : handled_events_) controller.handle_dataplane_event(event, now);
+    handled_events_.clear();
     controller.handle_requests(requests, now);
     requests.clear();
     controller.poll(now);
@@ -108,7 +110,8 @@ class ChurnRelay final : private control::Effects {
     } else if (const auto* barrier = std::get_if<dataplane::Barrier>(&command)) {
       events_.emplace_back(dataplane::BarrierReached{barrier->sequence_number});
     } else if (const auto* check = std::get_if<dataplane::CheckPaths>(&command)) {
-      for (const Ipv4Address address : check->addresses) events_.emplace_back(dataplane::PathChecked{address, check->number});
+      for (const Ipv4Address address : check->addresses)
+        events_.emplace_back(dataplane::PathChecked{address, check->number});
     } else if (const auto* probes = std::get_if<dataplane::SendProbes>(&command)) {
       for (const rules::Engine& engine : controller.get_table().get_engines().first(is_active_ ? kEngineCount : 0)) {
         events_.emplace_back(dataplane::ProbeReply{.engine = engine.get_index(),
@@ -141,6 +144,7 @@ class ChurnRelay final : private control::Effects {
   std::vector<std::string> peer_messages_;
   std::vector<std::pair<control::ConnectionId, std::string>> engine_messages_;
   std::vector<dataplane::Event> events_;
+  std::vector<dataplane::Event> handled_events_;
   bool is_active_ = false;
 };
 

@@ -93,7 +93,8 @@ void ResponseQueue::release_endpoints(Drain& drain, TimePoint now) {
   for (const Endpoint remote : drain.endpoints) drain_counts_.prefetch_value(remote);
   std::erase_if(drain.endpoints, [&](Endpoint remote) {
     if (path_checks_.is_open(remote.address, drain.path_check) ||
-        now < drain.start_time + std::max(config_.drain_interval, path_delays_.estimate_transit_time(remote.address, now))) {
+        now < drain.start_time +
+                  std::max(config_.drain_interval, path_delays_.estimate_transit_time(remote.address, now))) {
       return false;
     }
     drain_counts_.set_value(remote, drain_counts_.get_value(remote) - 1);

@@ -49,7 +49,9 @@ class ClaimService final : private fleet::Host {
   bool is_draining(Endpoint endpoint) const override { return responses_.is_draining(endpoint); }
   std::uint64_t start_drain() override { return responses_.add_empty_drain(); }
   bool is_drain_finished(std::uint64_t number) const override { return responses_.is_drain_finished(number); }
-  bool has_drain_interval_ended(std::uint64_t number) const override { return responses_.has_drain_interval_ended(number); }
+  bool has_drain_interval_ended(std::uint64_t number) const override {
+    return responses_.has_drain_interval_ended(number);
+  }
   void check_silence(const rules::Leg& leg, Endpoint endpoint) override;
   void report_detached_call(const rules::Rule& rule) override;
   void send_datagram(Ipv4Address destination, std::string payload) override;
