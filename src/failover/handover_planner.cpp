@@ -9,6 +9,8 @@ constexpr double kEngineShortageFactor = 0.5;
 constexpr Duration kEngineOutageDuration = 30ms;
 // With more loss on the network, a link can be silent by chance.
 constexpr double kMaxLossForLinkTimeout = 0.25;
+// A loss whose estimate has only fallen for this long has ended.
+constexpr Duration kMaxLossAge = 100ms;
 // A longer interval between two measurements includes a stall.
 constexpr Duration kMaxMeasurementInterval = 10ms;
 
@@ -20,6 +22,8 @@ constexpr Duration kBudgetWindow = 180s;
 constexpr std::size_t kMaxBudgetedCount = 4;
 // After a switchover that was cancelled.
 constexpr Duration kRetryInterval = 10s;
+
+constexpr std::string_view kLossyMedia = "lossy_media";
 
 // Engines that only the active cannot reach cost nothing while the others have room.
 bool needs_more_engines(const GroupState& state) {
@@ -38,7 +42,7 @@ double compute_own_score(const GroupState& state) {
 std::string_view find_cause(const GroupState& state, const RelayState& standby) {
   if (state.health != Health::healthy) return to_string(state.health);
   if (lacks_engines_of(state, standby)) return "engines_unreachable";
-  if (compute_path_score(state.media, state.has_lossy_control) >= standby.delivery.score) return "lossy_media";
+  if (compute_path_score(state.media, state.has_lossy_control) >= standby.delivery.score) return kLossyMedia;
   if (state.media.is_gateway_silent) return "gateway_unreachable";
   if (state.media.silent_leg_fraction > 0) return "sbc_unreachable";
   return "lossy_control";
@@ -83,6 +87,9 @@ void record_handover(GroupState& state) {
 
 std::optional<HandoverPlanner::Handover> HandoverPlanner::plan_handover(std::span<const VoterLink* const> standbys) {
   const Duration interval = take_measured_interval();
+  const double previous_loss = std::exchange(recent_loss_, state_.media.loss.recent);
+  if (recent_loss_ > previous_loss) decay_start_time_ = TimePoint::max();
+  if (recent_loss_ < previous_loss) decay_start_time_ = std::min(decay_start_time_, state_.now);
   if (standbys.empty()) {
     deficit_ = {};
     return std::nullopt;
@@ -101,7 +108,9 @@ std::optional<HandoverPlanner::Handover> HandoverPlanner::plan_handover(std::spa
                                    lacks_engines_of(state_, standby);
     const bool is_voluntary = state_.health == Health::healthy && !has_engine_outage;
     if (is_voluntary && !has_budget()) return std::nullopt;
-    handover = make_handover(best, is_voluntary, find_cause(state_, standby));
+    const std::string_view cause = find_cause(state_, standby);
+    if (cause == kLossyMedia && decay_start_time_ < state_.now - kMaxLossAge) return std::nullopt;
+    handover = make_handover(best, is_voluntary, cause);
   }
   // A fault that follows the active role must not move it all the time.
   const bool may_repeat = handover && state_.health != Health::stalled &&

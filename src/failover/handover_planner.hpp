@@ -42,6 +42,9 @@ class HandoverPlanner {
   TimePoint measurement_time_ = state_.now;
   TimePoint attempt_time_ = TimePoint::min();
   DeficitIntegral deficit_;
+  // ProbeLoss::recent at the previous call, and since when it has only fallen.
+  double recent_loss_ = 0;
+  TimePoint decay_start_time_ = TimePoint::max();
 };
 
 }  // namespace pomona::failover

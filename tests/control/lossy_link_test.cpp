@@ -79,6 +79,20 @@ TEST_F(LossyLinkTest, ActiveStaysIfItsLossEndsBeforeTheSwitchoverIsDue) {
   EXPECT_EQ(cluster.get_active_host(), active);
 }
 
+TEST_F(LossyLinkTest, LossThatHasEndedCausesNoLaterHandover) {
+  // The last durations cause one at once, which ends the test.
+  for (Duration duration = 100ms; cluster.get_active_host() == active; duration += 10ms) {
+    ASSERT_LT(duration, 1s);
+    set_loss(active, 0.15);
+    scheduler.advance_time(duration);
+    set_loss(active, 0);
+    scheduler.advance_time(150ms);
+    const HostIndex host = cluster.get_active_host();
+    scheduler.advance_time(10s);
+    ASSERT_EQ(cluster.get_active_host(), host) << "after a loss of " << duration / 1ms << " ms";
+  }
+}
+
 TEST_F(LossyLinkTest, EngineKeepsItsCallsIfABetterOneAppearsAfterItsLossHasEnded) {
   const auto set_other_engines_draining = [&](bool is_draining) {
     for (const char* name : {"engine-1", "engine-2", "engine-3"}) {
