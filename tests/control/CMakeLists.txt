@@ -1,3 +1,3 @@
-pomona_add_test(control_test pomona_simulation)
+pomona_add_test(control_test pomona_simulation SHARDS 8)
 target_sources(control_test PRIVATE scripted_group.cpp)
 pomona_add_fuzzer(engine_message_fuzzer pomona_control)

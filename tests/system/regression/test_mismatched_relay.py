@@ -60,4 +60,5 @@ def test_change_of_first_port_is_refused_until_the_calls_have_ended():
             assert exit_status == 0, output
         restart_relays(16384, 8192)
         assert poll_until(cluster.is_complete, 15), cluster.describe_roles()
+        assert cluster.count_existing_calls(call_ids) == 0
         cluster.create_calls("later", 30000, 1)
