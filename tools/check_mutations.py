@@ -54,13 +54,13 @@ MUTATIONS = [
     Mutation(
         "without the wait for a source packet after a start from disk",
         [Edit("src/control/endpoints/outage_monitor.cpp", "if (has_lost_changes)", "if (has_lost_changes && false)")],
-        "RecoveryTest.EveryLegWaitsForItsSourceAfterAStartFromDisk",
+        "RecoveryTest.EveryLegWaitsForItsSourceAfterAStartFromDamagedDisks",
         "awaits_source",
     ),
     Mutation(
         "with forwarding before that wait is committed",
         [Edit("src/control/endpoints/outage_monitor.cpp", "!= first_revision)", "< first_revision)")],
-        "RecoveryTest.EveryLegWaitsForItsSourceAfterAStartFromDisk",
+        "RecoveryTest.EveryLegWaitsForItsSourceAfterAStartFromDamagedDisks",
         "awaits_source",
     ),
     Mutation(

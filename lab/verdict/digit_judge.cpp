@@ -32,21 +32,6 @@ std::optional<TimeRange> find_outage(const Judgment& judgment, const FaultWindow
                    entry == judgment.outage_end_times.end() ? window.deadline : entry->second};
 }
 
-// After a start from disk, a leg gets nothing until its SBC sends, which a scaled stream does once per interval.
-// Returns by how much that may prolong the outage of `stream`.
-Duration get_source_wait(const Judgment& judgment, const CallEvidence& call, std::span<const FaultWindow> windows,
-                         StreamId stream) {
-  const auto has_rebooted = [&](const RelayPlan& relay) {
-    return std::ranges::any_of(windows, [&](const FaultWindow& window) {
-      const AppliedFault& applied = judgment.log.faults[window.fault_index];
-      return applied.fault.reboot && has_target(applied, &relay);
-    });
-  };
-  const bool may_wait = get_direction(stream) == Direction::to_border && !call.profile.is_full_rate() &&
-                        std::ranges::all_of(judgment.plan.groups[call.group_index].relays, has_rebooted);
-  return may_wait ? call.profile.get_interval() : Duration{};
-}
-
 // Covers a drain, a switchover, and a failover that no fault caused.
 bool overlaps_interruption(const Judgment& judgment, const CallEvidence& call, std::span<const FaultWindow> windows,
                            const DigitRecord& digit) {
@@ -74,10 +59,9 @@ void judge_incomplete_digit(Judgment& judgment, const DigitRecord& digit) {
     return;
   }
   const std::vector<FaultWindow> windows = find_fault_windows(judgment.log, *call);
-  const Duration source_wait = get_source_wait(judgment, *call, windows, digit.stream);
   for (const FaultWindow& window : windows) {
     const std::optional<TimeRange> outage = find_outage(judgment, window);
-    if (!outage || !outage->overlaps({digit.start_time - source_wait, digit.end_time})) continue;
+    if (!outage || !outage->overlaps({digit.start_time, digit.end_time})) continue;
     ++judgment.report.faults[window.fault_index].incomplete_digits;
     return;
   }

@@ -20,6 +20,9 @@ constexpr int kStandbyProbeIntervalFactor = 2;
 constexpr Duration kIdleProbeInterval = 10ms;
 // Time for the last frames of an active that hands over to pass the guard before the successor announces its epoch.
 constexpr Duration kSwitchoverFlightTime = 3ms;
+// The switchover then waits this long for the responses that lack a sync. It redirects the rest, because audio waits
+// too.
+constexpr Duration kMaxSwitchoverSyncDelay = 7ms;
 // A digit continues across a re-pin only on the relay that has seen its start. By this time after the re-pin, that
 // relay has committed the digit's anchor for the new engine.
 constexpr GroupTime kSwitchoverDelayAfterRepin = 100ms;
@@ -42,6 +45,7 @@ Controller::Controller(Config config, Effects& effects) : config_(std::move(conf
 Controller::ActiveState::ActiveState(Controller& owner)
     : tokens(owner.config_.secret, owner.config_.replication.group, owner.assignment_.epoch),
       sessions(owner.config_, owner.state_, owner.engine_links_),
+      unsynced_responses(owner.effects_),
       acceptances(owner.state_.get_table(), sessions, owner.responses_),
       tentative_changes(owner.state_, sessions),
       outages(owner.config_, owner.state_),
@@ -156,12 +160,6 @@ TimePoint Controller::poll(TimePoint now) {
   if (executor_) decide_tentative_changes(now);
   if (executor_) active_->claims.get_node().poll(dataplane_role_.is_active && effects_.has_lease(assignment_.epoch));
   if (!state_.get_transaction().responses.empty()) commit_deferred_mappings(now);
-  if (now >= switchover_confirmation_time_) {
-    switchover_confirmation_time_ = TimePoint::max();
-    // A successor that has lost its engines lets the switchover time out.
-    if (assignment_.role == Role::active || get_engine_coverage() != replication::Message::FEW)
-      replica_.confirm_switchover();
-  }
 
   append_transaction(now);
   // A batch waits for one poll at most, so that the effects of a commit leave first.
@@ -178,6 +176,7 @@ TimePoint Controller::poll(TimePoint now) {
   const TimePoint journal_time = replica_.poll_journal(now);
   if (was_loading) load_time_ = now;
   release_responses(now);
+  confirm_switchover_if_due(now);
   if (active_) active_->claims.get_node().send_messages(active_->committed_revision);
   engine_outbox_.send_due_batches(now);
 
@@ -189,8 +188,19 @@ TimePoint Controller::poll(TimePoint now) {
     effects_.report_progress(std::move(progress));
   }
   if (replica_.has_sendable_chunk()) return now;
-  return std::min(
-      {next_round_time_, journal_time, switchover_confirmation_time_, std::max(now, get_repin_batch_time())});
+  const TimePoint switchover_time = switchover_confirmation_time_ > now
+                                        ? switchover_confirmation_time_
+                                        : switchover_confirmation_time_ + kMaxSwitchoverSyncDelay;
+  return std::min({next_round_time_, journal_time, switchover_time, std::max(now, get_repin_batch_time())});
+}
+
+void Controller::confirm_switchover_if_due(TimePoint now) {
+  const bool awaits_sync = active_ && active_->unsynced_responses.get_response_count() > 0;
+  if (now - (awaits_sync ? kMaxSwitchoverSyncDelay : 0ms) < switchover_confirmation_time_) return;
+  switchover_confirmation_time_ = TimePoint::max();
+  // A successor that has lost its engines lets the switchover time out.
+  if (assignment_.role == Role::active || get_engine_coverage() != replication::Message::FEW)
+    replica_.confirm_switchover();
 }
 
 bool Controller::has_committed_transaction() const {
@@ -206,6 +216,7 @@ void Controller::step_down() {
   const Response redirect = make_redirect();
   if (active_) {
     for (const RequestId request : active_->claims.get_waiting_requests()) effects_.send_response(request, redirect);
+    active_->unsynced_responses.replace_responses(redirect);
     for (const RequestId request : active_->acceptances.list_requests()) effects_.send_response(request, redirect);
     for (const RequestId request : active_->tentative_changes.list_requests())
       effects_.send_response(request, redirect);
@@ -244,11 +255,13 @@ void Controller::start_serving(TimePoint now) {
   advance_time(now);
   active_ = std::make_unique<ActiveState>(*this);
   active_->inherits_direct_calls = get_table().get_direct_call_count() > 0;
-  state_.continue_group_time();
+  state_.continue_group_time(assignment_.may_lack_commits ? OutageMonitor::kMaxUnloggedTime : GroupTime{});
   state_.advance_revision(rules::get_first_revision(assignment_.epoch));
   active_->claims.apply_config(assignment_.feature_level);
-  if (assignment_.may_lack_changes) active_->claims.void_claims();
-  active_->outages.begin_epoch(assignment_.may_lack_changes, assignment_.feature_level);
+  // Other groups learn of a grant or a revocation at its commit, and may have acknowledged a call that relies on it.
+  if (assignment_.may_lack_commits) active_->claims.void_claims();
+  const bool may_lack_grants = assignment_.may_lack_commits && get_table().get_claims().has_other_groups();
+  active_->outages.begin_epoch(assignment_.may_lack_changes || may_lack_grants, assignment_.feature_level);
   advance_time(now);
   engine_links_.activate_links(assignment_.epoch);
   update_executor();
@@ -460,8 +473,13 @@ void Controller::release_transaction(Transaction& transaction, TimePoint now) {
   // A response is final only while its tombstones stop the copies of the request that are still on their way.
   const bool is_outdated = now - transaction.append_time > Duration(config_.tombstone_lifetime) / 2;
   for (PendingResponse& pending : transaction.responses) {
-    is_outdated ? effects_.send_response(pending.request, make_redirect())
-                : active_->acceptances.add_response(std::move(pending));
+    if (is_outdated) {
+      effects_.send_response(pending.request, make_redirect());
+    } else if (pending.waits_for_sync) {
+      active_->unsynced_responses.add_response(std::move(pending), transaction.log_index, now);
+    } else {
+      active_->acceptances.add_response(std::move(pending));
+    }
   }
   if (!executor_) engine_outbox_.send_all_batches();
   if (transaction.repin_batch_size > 0) {

@@ -6,6 +6,7 @@
 
 #include "control/calls/acceptance_queue.hpp"
 #include "control/calls/call_service.hpp"
+#include "control/calls/sync_queue.hpp"
 #include "control/endpoints/outage_monitor.hpp"
 #include "control/engines/engine_outbox.hpp"
 #include "control/engines/engine_supervisor.hpp"
@@ -66,6 +67,7 @@ class Controller {
 
     TokenGenerator tokens;
     EngineSessions sessions;
+    SyncQueue unsynced_responses;
     AcceptanceQueue acceptances;
     TentativeChanges tentative_changes;
     OutageMonitor outages;
@@ -103,6 +105,7 @@ class Controller {
   bool is_fence_overdue(TimePoint now) const;
   // Returns `assignment`, without its switchover if that has to wait.
   failover::Assignment defer_switchover(failover::Assignment assignment);
+  void confirm_switchover_if_due(TimePoint now);
   TimePoint get_repin_batch_time() const;
   void append_repin_batch(TimePoint now);
   void commit_mapping(const dataplane::MappingProposal& proposal);
@@ -128,6 +131,7 @@ class Controller {
   void release_responses(TimePoint now);
   // Returns the response to a setup while no new call could be kept through a failure.
   std::optional<Response> find_durability_refusal() const;
+  std::string describe_sync_failure() const;
   bool is_refusal_transient(Outcome outcome, TimePoint now);
   void retry_waiting_requests(TimePoint now);
   Response make_redirect() const;

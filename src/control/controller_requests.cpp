@@ -23,8 +23,8 @@ constexpr std::size_t kMaxRetriesPerRound = 512;
 void Controller::handle_request(RequestId id, Request request, TimePoint now) {
   const std::size_t pending_count =
       waiting_requests_.size() + uncommitted_response_count_ + responses_.get_held_count() +
-      (active_ ? active_->acceptances.get_response_count() + active_->tentative_changes.get_request_count() +
-                     active_->claims.get_waiting_requests().size()
+      (active_ ? active_->unsynced_responses.get_response_count() + active_->acceptances.get_response_count() +
+                     active_->tentative_changes.get_request_count() + active_->claims.get_waiting_requests().size()
                : 0);
   const std::size_t max_count = is_ordinary_setup(request) ? kMaxPendingRequestCountForSetup : kMaxPendingRequestCount;
   if (pending_count >= max_count || (executor_ && replica_.is_backlogged())) {
@@ -61,7 +61,8 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
 
   if (active_->tentative_changes.defer_request(request)) return true;
   executor_->calls.set_feature_level(assignment_.feature_level);
-  executor_->calls.set_durability_refusal(find_durability_refusal());
+  const std::optional<Response> durability_refusal = find_durability_refusal();
+  executor_->calls.set_durability_refusal(durability_refusal);
   executor_->calls.set_has_media_outage(executor_->engines.has_media_outage());
   PendingResponse pending = executor_->calls.execute_request(request.request);
   if (active_->claims.is_waiting()) {
@@ -76,6 +77,8 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
     executor_->calls.record_refusal(request.request);
   }
   pending.request = request.id;
+  pending.waits_for_sync =
+      !std::holds_alternative<ListCalls>(request.request) && !(durability_refusal && is_refusal(outcome));
   pending.waits_for_workers = std::holds_alternative<UpdateCall>(request.request);
   executor_->engines.add_engine_errors(pending.response.calls, now);
   if (const auto* read = std::get_if<GetCall>(&request.request); read != nullptr && read->is_speculative) {
@@ -97,9 +100,17 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
 std::optional<Response> Controller::find_durability_refusal() const {
   if (!replica_.is_durable()) return Response{Outcome::no_standby, "the group has no confirmed standby"};
   const replication::Journal* journal = replica_.get_journal();
-  const std::string error = journal != nullptr ? journal->get_save_error(assignment_.needs_sync) : "";
+  std::string error = journal != nullptr ? journal->get_save_error() : "";
+  if (error.empty() && replica_.is_sync_overdue()) error = describe_sync_failure();
   if (error.empty()) return std::nullopt;
   return Response{Outcome::overloaded, "the journal cannot be saved: " + error};
+}
+
+std::string Controller::describe_sync_failure() const {
+  const replication::Journal* journal = replica_.get_journal();
+  const std::string error = journal != nullptr ? journal->get_storage().get_sync_error() : "";
+  return fmt::format("no majority of the voters' disks has synced within {} ms{}{}", replication::kSyncTimeout / 1ms,
+                     error.empty() ? "" : "; on this relay: ", error);
 }
 
 void Controller::submit_response(PendingResponse pending) {
@@ -125,6 +136,11 @@ std::optional<std::string> Controller::find_final_refusal(const rules::Rule& rul
 }
 
 void Controller::release_responses(TimePoint now) {
+  if (active_) {
+    active_->unsynced_responses.release_responses(
+        replica_.poll_syncs(now), std::bind_front(&AcceptanceQueue::add_response, &active_->acceptances),
+        std::bind_front(&Controller::describe_sync_failure, this), now);
+  }
   if (active_ && effects_.has_lease(assignment_.epoch)) {
     active_->acceptances.release_responses([&](const rules::Rule& rule) { return find_final_refusal(rule, now); }, now);
   }

@@ -83,14 +83,17 @@ struct Assignment {
   // The rest applies only in the active role.
   // The own journal that is known to be complete. If it turns out to be lost, the relay does not serve.
   JournalId journal{};
-  // No listed journal was available, so the log may lack acknowledged changes. Constant within an epoch.
+  // No listed journal was available, so the log may lack the last committed entries. Constant within an epoch.
+  bool may_lack_commits = false;
+  // Nor was a quorum of intact journals, so it may also lack acknowledged changes.
   bool may_lack_changes = false;
   // Each entry that commits is in the journals of a quorum.
   bool commits_to_journals = false;
   // Nothing commits, because the view lists a journal that no follower has, or lists no quorum yet.
   bool awaits_journal = false;
-  // This relay alone is a quorum, so it acknowledges only what is synced to its disk.
-  bool needs_sync = false;
+  // A response waits until a quorum of these has synced its entry to disk. Below feature level 2, followers report no
+  // sync, so it is empty unless the view has only one voter.
+  std::optional<VoterSets> sync_voters;
 
   bool operator==(const Assignment&) const = default;
 };
@@ -123,6 +126,8 @@ struct Progress {
   bool is_established = false;
   // The voters to which this relay has an open link for the log, in ascending order.
   std::vector<VoterId> linked_voters;
+  // Equals Assignment::sync_voters once a quorum of those has synced the log as it was when they were assigned.
+  std::optional<VoterSets> synced_voters;
   JournalReport journal;
   // As the journal has it, or the source of a fetch. It is updated together with JournalReport::last_index.
   std::optional<GroupClock> group_clock;

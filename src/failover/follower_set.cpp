@@ -270,7 +270,11 @@ void FollowerSet::fill_assignment(Assignment& assignment) const {
   assignment.awaits_journal = (assignment.commits_to_journals && view.journals.empty()) ||
                               has_unmatched_journal(view) ||
                               (state_.proposal && has_unmatched_journal(*state_.proposal));
-  assignment.needs_sync = view.voters.current.size() == 1 || view.voters.next.size() == 1;
+  if (view.feature_level >= FeatureLevel::release_0_3_1) {
+    assignment.sync_voters = view.voters;
+  } else if (view.voters.current.size() == 1 || view.voters.next.size() == 1) {
+    assignment.sync_voters = VoterSets{{{state_.get_own_id()}}};
+  }
 }
 
 }  // namespace pomona::failover

@@ -108,6 +108,7 @@ void write_body(const VoteReply& reply, proto::Heartbeat& heartbeat) {
   journal.set_last_index(reply.journal.last_index);
   journal.set_has_failed(reply.journal.has_failed);
   journal.set_has_disk_error(reply.journal.has_disk_error);
+  journal.set_is_intact(reply.journal.is_intact);
   message.set_is_refusal(reply.is_refusal);
   for (const auto& [relay, duration] : reply.relay_silences) {
     proto::Heartbeat::Reply::RelaySilence& silence = *message.add_relay_silences();
@@ -224,7 +225,8 @@ class HeartbeatReader : public ProtoReader {
             read_integer("disk_state", message.disk_state(), 0, to_underlying(DiskState::failed))),
         .min_epoch = Epoch{message.min_epoch()},
         .journal = {JournalId{journal.id()}, Incarnation{journal.process()}, Epoch{journal.epoch()},
-                    Epoch{journal.last_epoch()}, journal.last_index(), journal.has_failed(), journal.has_disk_error()},
+                    Epoch{journal.last_epoch()}, journal.last_index(), journal.has_failed(), journal.has_disk_error(),
+                    journal.is_intact()},
         .is_refusal = message.is_refusal()};
     if (message.has_view()) reply.view = read_view(message.view(), reply.accepted.generation);
     for (const proto::Heartbeat::Reply::RelaySilence& silence : message.relay_silences()) {

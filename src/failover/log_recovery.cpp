@@ -1,5 +1,7 @@
 #include "failover/log_recovery.hpp"
 
+#include "failover/quorum.hpp"
+
 namespace pomona::failover {
 
 bool LogRecovery::poll() {
@@ -37,10 +39,11 @@ void LogRecovery::select_source() {
   selection_time_ = state_.get_running_time();
   const std::optional<LogSource> previous = std::exchange(source_, std::nullopt);
   const VoterLink* link = find_listed_source();
-  may_lack_changes_ = link == nullptr;
-  if (may_lack_changes_ && (is_forced_ || list_awaited_voters().empty())) link = find_newest_source();
+  may_lack_commits_ = link == nullptr;
+  may_lack_changes_ = may_lack_commits_ && (is_forced_ || !has_intact_quorum());
+  if (may_lack_commits_ && (is_forced_ || list_awaited_voters().empty())) link = find_newest_source();
   if (link == nullptr) return;
-  check_invariant(!may_lack_changes_ || is_forced_ ||
+  check_invariant(!may_lack_commits_ || is_forced_ ||
                       std::ranges::all_of(state_.view->journals,
                                           [&](const auto& entry) {
                                             return state_.find_link(entry.first)->get_journal().id != entry.second;
@@ -87,6 +90,13 @@ const VoterLink* LogRecovery::find_newest_source() const {
   return newest;
 }
 
+bool LogRecovery::has_intact_quorum() const {
+  // A view without journals is a founding, whose voters need not be those that have synced the changes.
+  return !state_.view->journals.empty() && has_quorum(state_, state_.view->voters, [&](const VoterLink& link) {
+    return has_reported(&link) && link.get_journal().is_intact;
+  });
+}
+
 std::vector<VoterMember> LogRecovery::list_awaited_voters() const {
   const View& view = *state_.view;
   std::vector<VoterMember> voters;
@@ -94,7 +104,10 @@ std::vector<VoterMember> LogRecovery::list_awaited_voters() const {
     const VoterLink* link = state_.find_link(id);
     if (!has_reported(link) || link->get_journal().id == journal) voters.push_back({id});
   }
-  if (!view.journals.empty()) return voters;
+  // Without a quorum of intact journals, any other voter may have the last copy of an acknowledged change.
+  const bool needs_all_voters =
+      voters.empty() && view.feature_level >= FeatureLevel::release_0_3_1 && !has_intact_quorum();
+  if (!view.journals.empty() && !needs_all_voters) return voters;
   voters = view.voters.list_members();
   std::erase_if(voters, [&](VoterMember voter) {
     const VoterLink* link = state_.find_link(voter.id);
@@ -143,6 +156,7 @@ std::optional<Member> LogRecovery::find_replacement() const {
 void LogRecovery::fill_assignment(Assignment& assignment) const {
   assignment.log_source = source_;
   assignment.journal = journal_.value_or(JournalId{});
+  assignment.may_lack_commits = is_complete() && may_lack_commits_;
   assignment.may_lack_changes = is_complete() && may_lack_changes_;
 }
 

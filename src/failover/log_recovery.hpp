@@ -32,6 +32,8 @@ class LogRecovery {
   void select_source();
   const VoterLink* find_listed_source() const;
   const VoterLink* find_newest_source() const;
+  // Returns whether the newest of the reported logs has every acknowledged change.
+  bool has_intact_quorum() const;
   // Returns the voters that may have an entry which no reported journal has.
   std::vector<VoterMember> list_awaited_voters() const;
   // Returns whether `link` has described its journal since this epoch began.
@@ -46,6 +48,7 @@ class LogRecovery {
   // When the last message of a fetch arrived.
   RunningTime progress_time_;
   std::uint64_t fetched_message_count_ = state_.progress.fetched_message_count;
+  bool may_lack_commits_ = false;
   bool may_lack_changes_ = false;
   bool is_forced_ = false;
   bool is_waiting_ = false;

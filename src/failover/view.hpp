@@ -54,6 +54,9 @@ struct JournalReport {
   bool has_failed = false;
   // The disk that also holds the vote has failed a sync, or hangs. Elections ignore it, because a vote may still fit.
   bool has_disk_error = false;
+  // It has had the whole log of an active at feature level 2, and has lost nothing since that it had synced. So the
+  // newest log among a quorum of intact journals has every acknowledged change.
+  bool is_intact = false;
 
   bool operator==(const JournalReport&) const = default;
 };

@@ -72,7 +72,12 @@ bool is_retired(const GroupState& state, const VoterLink& link) {
 
 std::optional<VoterSets> plan_voter_change(const GroupState& state) {
   const VoterSets& voters = state.view->voters;
-  if (voters.is_joint()) return VoterSets{voters.next};
+  if (voters.is_joint()) {
+    // What was acknowledged so far may be on the disks of only the old voters.
+    const bool awaits_sync =
+        state.view->feature_level >= FeatureLevel::release_0_3_1 && state.progress.synced_voters != voters;
+    return awaits_sync ? std::nullopt : std::optional(VoterSets{voters.next});
+  }
   // Release 0.2.0 counts the voters of its record, whatever the view says.
   if (state.view->feature_level < FeatureLevel::release_0_3) return std::nullopt;
   VoterSets joint{voters.current, select_voters(state, voters.current, has_agreed_configuration(state))};

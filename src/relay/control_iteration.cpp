@@ -66,7 +66,6 @@ TimePoint ControlIteration::run_iteration() {
 void ControlIteration::handle_assignment(const failover::Assignment& assignment) {
   epoch_ = assignment.epoch;
   if (assignment.active) first_view_deadline_ = TimePoint::min();
-  if (journal_gate_) journal_gate_->handle_assignment(assignment);
   controller_.handle_assignment(assignment, io_.read_clock());
 }
 

@@ -1,4 +1,4 @@
-// Holds the active's responses until its own journal has their changes (docs/recovery.md). No I/O and no clock.
+// Holds the active's responses until its own runtime file has their changes (docs/recovery.md). No I/O and no clock.
 #pragma once
 
 #include <deque>
@@ -8,7 +8,7 @@
 
 namespace pomona::relay {
 
-// Commits do not pass through it, so no disk delays audio.
+// Commits do not pass through it, so a full runtime directory delays no audio.
 class JournalGate {
  public:
   static constexpr Duration kTimeout = 1s;
@@ -16,7 +16,6 @@ class JournalGate {
   // Both outlive the gate.
   JournalGate(const replication::Journal& journal, RequestQueue& requests) : journal_(journal), requests_(requests) {}
 
-  void handle_assignment(const failover::Assignment& assignment);
   void submit_response(control::RequestId id, control::Response response);
   // Queues the responses whose changes are saved, and fails those that have waited for kTimeout.
   void release_responses(TimePoint now);
@@ -30,12 +29,8 @@ class JournalGate {
     std::optional<TimePoint> deadline;
   };
 
-  std::uint64_t get_saved_version() const;
-
   const replication::Journal& journal_;
   RequestQueue& requests_;
-  bool needs_sync_ = false;
-  std::uint64_t requested_version_ = 0;
   std::deque<HeldResponse> held_responses_;
 };
 

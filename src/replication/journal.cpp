@@ -62,7 +62,7 @@ bool Journal::open_runtime_file() {
     return false;
   }
   // Any further bytes are of a write that has not completed, and so were never confirmed.
-  runtime_file_size_ = *size;
+  completed_size_ = *size;
   reader_.emplace(file->substr(0, *size).substr(kJournalPreambleSize), config_.scope, config_.capacity);
   return true;
 }
@@ -72,6 +72,7 @@ bool Journal::open_disk_copy() {
   const Result<std::string_view> file = storage_.read_disk_copy();
   if (!file) add_load_error(file.error());
   if (!file || file->empty()) return false;
+  completed_size_ = decode_journal_preamble(*file).value_or(UINT64_MAX);
   reader_.emplace(file->substr(std::min(file->size(), kJournalPreambleSize)), config_.scope, config_.capacity);
   return true;
 }
@@ -82,6 +83,7 @@ void Journal::add_load_error(std::string_view reason) {
 }
 
 void Journal::finish_load(ReplicaState& state) {
+  status_.has_loaded_synced_records = reader_ && kJournalPreambleSize + reader_->get_replayed_size() >= completed_size_;
   if (!reader_) {
     status_.origin = JournalOrigin::none;
     if (state.is_restoring) {
@@ -92,7 +94,7 @@ void Journal::finish_load(ReplicaState& state) {
   }
   if (status_.origin == JournalOrigin::runtime_file && reader_->get_capacity() == config_.capacity) {
     status_.id = reader_->get_journal_id();
-    current_ = {runtime_file_size_, reader_->get_snapshot_size(), state.log.get_term_ends(), state.applied_index,
+    current_ = {completed_size_, reader_->get_snapshot_size(), state.log.get_term_ends(), state.applied_index,
                 state.metadata};
   } else {
     status_.id = Incarnation{to_underlying(state.config.self.incarnation) + new_id_count_++};
@@ -111,7 +113,7 @@ LogIndex Journal::write_entries(const ReplicaState& state, bool is_active) {
   }
   if (state.is_restoring) return 0;
   const EntryId end = state.log.get_term_ends().back();
-  if (end.index != log_end_.index || end.term != log_end_.term) ++log_version_;
+  if (end != log_end_) ++log_version_;
   log_end_ = end;
   if (written_version_ == log_version_) return end.index;
 
@@ -119,7 +121,8 @@ LogIndex Journal::write_entries(const ReplicaState& state, bool is_active) {
   if (current_ && write_log_changes(File::current, *current_, state)) {
     if (has_failed()) status_.write_error.clear();
     status_.file_size = current_->size;
-    storage_.publish_version(written_version_ = log_version_, current_->size);
+    written_version_ = log_version_;
+    storage_.publish_version({written_version_, end}, current_->size);
     return end.index;
   }
   if (current_ && is_active) {
@@ -166,11 +169,6 @@ bool Journal::write_buffer(File file, FileState& file_state) {
 bool Journal::check_result(const Result<>& result) {
   if (!result) status_.write_error = result.error();
   return result.has_value();
-}
-
-std::string Journal::get_save_error(bool needs_sync) const {
-  if (has_failed()) return status_.write_error;
-  return needs_sync ? storage_.get_sync_error() : "";
 }
 
 bool Journal::is_file_large() const {

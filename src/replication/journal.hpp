@@ -15,6 +15,8 @@ struct JournalStatus {
   JournalOrigin origin = JournalOrigin::none;
   // Why the load has skipped a file, or a part of one.
   std::string load_error;
+  // The load has found all that was synced. An unsynced end of the disk copy may have been torn.
+  bool has_loaded_synced_records = false;
   // Of the last write or compaction, unless a later one has made up for it.
   std::string write_error;
   std::uint64_t file_size = 0;
@@ -53,8 +55,8 @@ class Journal {
   std::uint64_t get_written_version() const { return written_version_; }
   // True if the file lags behind the log because of an error.
   bool has_failed() const { return written_version_ != log_version_ && !status_.write_error.empty(); }
-  // Returns why new changes do not reach the file or, with `needs_sync`, the disk copy. Otherwise it is empty.
-  std::string get_save_error(bool needs_sync) const;
+  // Returns why new changes do not reach the file. Otherwise it is empty.
+  std::string get_save_error() const { return has_failed() ? status_.write_error : ""; }
   const JournalStatus& get_status() const { return status_; }
   JournalStorage& get_storage() const { return storage_; }
 
@@ -94,7 +96,8 @@ class Journal {
 
   // Exists during a load. Its source is status_.origin.
   std::optional<JournalReader> reader_;
-  std::uint64_t runtime_file_size_ = 0;
+  // From the preamble of the file that is being loaded.
+  std::uint64_t completed_size_ = 0;
   std::uint64_t new_id_count_ = 0;
 
   std::optional<FileState> current_;

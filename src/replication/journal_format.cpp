@@ -30,7 +30,7 @@ struct RecordHeader {
   little_uint64_t index = 0;
   little_uint64_t commit_index = 0;
 };
-static_assert(sizeof(RecordHeader) == 41);
+static_assert(sizeof(RecordHeader) == kJournalRecordHeaderSize);
 
 std::uint64_t compute_checksum(std::string_view block) {
   static const KeyedHash hash("journal", "record");

@@ -7,6 +7,7 @@ namespace pomona::replication {
 
 inline constexpr std::uint64_t kJournalFormatVersion = 1;
 inline constexpr std::size_t kJournalPreambleSize = 16;
+inline constexpr std::size_t kJournalRecordHeaderSize = 41;
 
 struct JournalRecord {
   // Files store these values.
@@ -33,6 +34,7 @@ struct JournalRecord {
 };
 
 // The preamble is the only part of a file that is overwritten. It holds the size up to which writes have completed.
+// In the disk copy, that is a size which has been synced, so the bytes after it may be torn.
 std::string encode_journal_preamble(std::uint64_t file_size);
 Result<std::uint64_t> decode_journal_preamble(std::string_view file);
 

@@ -37,6 +37,7 @@ Result<bool> JournalReader::replay_records(ReplicaState& state) {
   for (std::size_t size = 0; result && size < kReplayStepSize && !records_.empty(); records_.pop_front()) {
     result = replay_record(records_.front(), state);
     size += sizeof(JournalRecord) + records_.front().payload.size();
+    if (result) replayed_size_ += kJournalRecordHeaderSize + records_.front().payload.size();
   }
   if (has_snapshot()) {
     state.apply_entries(state.commit_index);

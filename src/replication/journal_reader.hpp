@@ -21,6 +21,8 @@ class JournalReader {
   bool has_snapshot() const { return stage_ == Stage::entries; }
   // True once the state has been changed.
   bool has_reset_state() const { return stage_ >= Stage::snapshot; }
+  // Of the records that have been replayed without an error.
+  std::uint64_t get_replayed_size() const { return replayed_size_; }
   Incarnation get_journal_id() const { return journal_id_; }
   std::uint64_t get_capacity() const { return capacity_; }
   std::uint64_t get_snapshot_size() const { return snapshot_size_; }
@@ -44,6 +46,7 @@ class JournalReader {
   Stage stage_ = Stage::header;
   Incarnation journal_id_{};
   std::uint64_t snapshot_size_ = 0;
+  std::uint64_t replayed_size_ = 0;
 };
 
 }  // namespace pomona::replication

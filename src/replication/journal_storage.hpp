@@ -5,8 +5,16 @@
 #include <string_view>
 
 #include "common/result.hpp"
+#include "replication/log.hpp"
 
 namespace pomona::replication {
+
+// A state of the log and the metadata.
+struct JournalVersion {
+  // Counts the changes since the start of the process.
+  std::uint64_t number = 0;
+  EntryId last_entry;
+};
 
 // Runtime files outlast the process, but not the host's boot. The disk copy follows the current one in the background.
 // Only the two functions that read may wait for a disk.
@@ -32,11 +40,9 @@ class JournalStorage {
   virtual void remove_file(File file) = 0;
 
   // The first `size` bytes of the current file are final, apart from its preamble, and hold `version` of the log.
-  // Versions never decrease. The disk copy takes only published bytes.
-  virtual void publish_version(std::uint64_t version, std::uint64_t size) = 0;
-  // Syncs the last published version now, instead of at the next interval.
-  virtual void request_sync() = 0;
-  virtual std::uint64_t get_synced_version() const = 0;
+  // The disk copy takes only published bytes. Their sync starts now, or when the running one ends.
+  virtual void publish_version(JournalVersion version, std::uint64_t size) = 0;
+  virtual JournalVersion get_synced_version() const = 0;
   // Returns why the disk copy does not follow, or an empty string.
   virtual std::string get_sync_error() const = 0;
 };

@@ -23,6 +23,8 @@ struct Term {
 struct EntryId {
   Term term;
   LogIndex index = 0;
+
+  bool operator==(const EntryId&) const = default;
 };
 
 // The retained end of the log: the entries after the base.

@@ -14,6 +14,7 @@ Result<> LogReceiver::handle_message(Message& message) {
   if (message.has_probe() && message.session() > session_) {
     session_ = message.session();
     sequence_ = 0;
+    replied_synced_entry_ = {};
     is_session_open_ = is_reply_due_ = true;
     return {};
   }
@@ -74,11 +75,14 @@ Result<> LogReceiver::handle_append(Message::Append& append) {
   state_.commit_index = std::max(state_.commit_index, append.commit_index());
   has_whole_log_ = append.ends_log();
   if (append.has_group_time_us()) store_.add_clock_sample(GroupTime(append.group_time_us()));
+  if (append.is_quorum_synced() && has_whole_log_) store_.mark_intact(/*is_active=*/false);
   return {};
 }
 
 std::optional<Message> LogReceiver::take_reply() {
   const LogIndex stored_index = store_.write_entries(/*is_active=*/false);
+  const EntryId synced_entry = store_.get_synced_entry();
+  is_reply_due_ |= is_session_open_ && sequence_ != 0 && synced_entry != replied_synced_entry_;
   // A journal that was repaired has more than the last reply said.
   if (!std::exchange(is_reply_due_, false) && stored_index <= replied_index_) return std::nullopt;
   replied_index_ = stored_index;
@@ -90,6 +94,7 @@ std::optional<Message> LogReceiver::take_reply() {
     reply.mutable_probe_request();
   } else if (sequence_ != 0) {
     reply.mutable_confirmation()->set_last_index(stored_index);
+    encode_entry_id(replied_synced_entry_ = synced_entry, *reply.mutable_confirmation()->mutable_synced_entry());
   } else {
     if (stored_index < state_.log.get_last_index()) reply.mutable_position()->set_stored_index(stored_index);
     reply.mutable_position()->set_applied_index(state_.applied_index);

@@ -36,6 +36,8 @@ class LogReceiver {
   std::uint64_t sequence_ = 0;
   std::uint64_t replied_sequence_ = 0;
   LogIndex replied_index_ = 0;
+  // As the last confirmation of this session has it.
+  EntryId replied_synced_entry_;
   bool is_session_open_ = false;
   bool has_whole_log_ = false;
   // The active's first probe may have arrived before this relay's assignment.

@@ -43,7 +43,9 @@ Result<> LogSender::handle_message(const Message& message) {
   } else if (message.has_position() && is_probing) {
     handle_position(message.position());
   } else if (message.has_confirmation()) {
-    return handle_confirmation(message.sequence(), message.confirmation().last_index());
+    return handle_confirmation(message.sequence(), message.confirmation().last_index()).map([&] {
+      synced_entry_ = decode_entry_id(message.confirmation().synced_entry());
+    });
   }
   return {};
 }
@@ -104,6 +106,7 @@ bool LogSender::has_unsent_data(bool defers_commit_notice) const {
     return session_.phase == Phase::snapshot;
   }
   return session_.sent_index < state_.log.get_last_index() || !session_.sent_commit_index ||
+         session_.has_sent_quorum_sync != state_.is_quorum_synced ||
          (!defers_commit_notice && session_.sent_commit_index < state_.commit_index);
 }
 
@@ -138,6 +141,7 @@ std::size_t LogSender::fill_append(Message::Append& append) {
   }
   session_.sent_commit_index = std::min(state_.commit_index, session_.sent_index);
   append.set_commit_index(*session_.sent_commit_index);
+  append.set_is_quorum_synced(session_.has_sent_quorum_sync = state_.is_quorum_synced);
   append.set_ends_log(session_.sent_index == log.get_last_index());
   return unsent_size - log.get_size_after(session_.sent_index);
 }

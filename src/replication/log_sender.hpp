@@ -27,6 +27,8 @@ class LogSender {
   bool is_required() const { return is_required_; }
   // The follower's journal equals the active's up to this index.
   LogIndex get_match_index() const { return match_index_; }
+  // The last entry of the follower's disk copy, which may be of another log.
+  EntryId get_synced_entry() const { return synced_entry_; }
   // The follower is known to need the entries after this index.
   LogIndex get_retention_index() const;
   // With `needs_commit`, the follower is confirmed only once all that it has applied is committed.
@@ -48,6 +50,7 @@ class LogSender {
     LogIndex sent_index = 0;
     // Empty until the first Append, which every session has.
     std::optional<LogIndex> sent_commit_index;
+    bool has_sent_quorum_sync = false;
     std::uint64_t confirmed_sequence = 0;
     // Of the messages after confirmed_sequence.
     std::deque<std::size_t> in_flight_sizes;
@@ -70,6 +73,7 @@ class LogSender {
   std::uint64_t& session_counter_;
   Session session_;
   LogIndex match_index_ = 0;
+  EntryId synced_entry_;
   Message::EngineCoverage engine_coverage_ = Message::FEW;
   bool is_required_ = false;
   failover::RunningTime requirement_time_;

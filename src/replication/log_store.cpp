@@ -26,6 +26,7 @@ void LogStore::load_records() {
   proto::JournalMetadata metadata;
   if (!metadata.ParseFromString(state_.metadata)) metadata.Clear();
   epoch_ = std::max({epoch_, Epoch{metadata.epoch()}, state_.log.get_term_ends().back().term.epoch});
+  is_intact_ = metadata.is_intact() && journal_->get_status().has_loaded_synced_records;
   if (metadata.has_local_origin_ns() && !group_clock_) {
     const bool is_same_boot = failover::JournalId{metadata.journal()} == id_;
     group_clock_ = {is_same_boot
@@ -48,6 +49,18 @@ bool LogStore::enter_epoch(Epoch epoch) {
 LogIndex LogStore::write_entries(bool is_active) {
   if (journal_) return journal_->write_entries(state_, is_active);
   return state_.is_restoring ? 0 : state_.log.get_last_index();
+}
+
+EntryId LogStore::get_synced_entry() const {
+  if (journal_) return journal_->get_storage().get_synced_version().last_entry;
+  return state_.is_restoring ? EntryId{} : state_.log.get_term_ends().back();
+}
+
+void LogStore::mark_intact(bool is_active) {
+  if (is_intact_ || write_entries(is_active) != state_.log.get_last_index()) return;
+  is_intact_ = true;
+  update_metadata();
+  write_entries(is_active);
 }
 
 TimePoint LogStore::compact_journal(bool is_active) {
@@ -111,6 +124,7 @@ void LogStore::update_metadata() {
   proto::JournalMetadata metadata;
   metadata.set_epoch(to_underlying(epoch_));
   metadata.set_journal(to_underlying(id_));
+  metadata.set_is_intact(is_intact_);
   if (group_clock_) {
     stored_origins_.emplace(group_clock_->origin, group_clock_->origin + state_.config.read_wall_clock_offset());
     metadata.set_local_origin_ns(stored_origins_->first.time_since_epoch().count());
@@ -122,13 +136,14 @@ void LogStore::update_metadata() {
 failover::JournalReport LogStore::get_report() const {
   if (is_loading_) return {};
   const EntryId last_entry = state_.is_restoring ? last_entry_ : state_.log.get_term_ends().back();
-  return {id_,
-          state_.config.self.incarnation,
-          epoch_,
-          last_entry.term.epoch,
-          last_entry.index,
-          journal_ && journal_->has_failed(),
-          journal_ && !journal_->get_storage().get_sync_error().empty()};
+  return {.id = id_,
+          .process = state_.config.self.incarnation,
+          .epoch = epoch_,
+          .last_epoch = last_entry.term.epoch,
+          .last_index = last_entry.index,
+          .has_failed = journal_ && journal_->has_failed(),
+          .has_disk_error = journal_ && !journal_->get_storage().get_sync_error().empty(),
+          .is_intact = is_intact_};
 }
 
 }  // namespace pomona::replication

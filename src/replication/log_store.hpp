@@ -16,6 +16,10 @@ class LogStore {
   bool enter_epoch(Epoch epoch);
   // Returns the index up to which the journal holds the log.
   LogIndex write_entries(bool is_active);
+  // Returns the last entry of the disk copy. Without a journal, the whole log counts as synced.
+  EntryId get_synced_entry() const;
+  // The log has all that has been acknowledged. Sets JournalReport::is_intact, after the entries that it covers.
+  void mark_intact(bool is_active);
   // Returns the time of the next call.
   TimePoint compact_journal(bool is_active);
 
@@ -49,6 +53,7 @@ class LogStore {
   Epoch epoch_{};
   // The journal's first version with `epoch_`.
   std::uint64_t epoch_version_ = 0;
+  bool is_intact_ = false;
   // Of the last complete state.
   EntryId last_entry_;
   std::optional<GroupClock> group_clock_;

@@ -45,6 +45,8 @@ void Replica::start_role() {
   senders_.clear();
   receiver_.reset();
   epoch_start_index_ = 0;
+  sync_tracker_ = {};
+  state_.is_quorum_synced = false;
   const bool wants_active_role = assignment_.role == failover::Role::active;
   if (wants_active_role) store_.abandon_snapshot();
   if (is_loading()) return;
@@ -83,6 +85,19 @@ TimePoint Replica::poll_journal(TimePoint now) {
   store_.load_records();
   if (!is_loading()) start_role();
   return now;
+}
+
+LogIndex Replica::poll_syncs(TimePoint now) {
+  check_invariant(is_active(), "poll_syncs requires the active role");
+  state_.clock.advance_to(now);
+  SyncTracker::SyncedEntries entries{{failover::to_voter_id(state_.config.self.relay), store_.get_synced_entry()}};
+  for (const auto& [member, sender] : senders_) entries.emplace_back(member.id, sender.get_synced_entry());
+  sync_tracker_.count_syncs(assignment_.sync_voters, entries, state_);
+  if (assignment_.feature_level >= FeatureLevel::release_0_3_1 && sync_tracker_.get_synced_voters()) {
+    state_.is_quorum_synced = true;
+    store_.mark_intact(/*is_active=*/true);
+  }
+  return sync_tracker_.get_synced_index();
 }
 
 void Replica::update_senders() {
@@ -246,6 +261,7 @@ failover::Progress Replica::get_progress(TimePoint now) {
   state_.clock.advance_to(now);
   progress_.journal.has_failed = get_journal() != nullptr && get_journal()->has_failed();
   progress_.journal.has_disk_error = store_.get_report().has_disk_error;
+  progress_.journal.is_intact = progress_.journal.id != failover::JournalId{} && store_.get_report().is_intact;
   failover::Progress progress = progress_;
   progress.assignment_version = assignment_.version;
   progress.is_switchover_ready = is_switchover_confirmed_ && (!is_active() || get_commit_index() == get_last_index());
@@ -256,6 +272,7 @@ failover::Progress Replica::get_progress(TimePoint now) {
   if (!is_active()) return progress;
   progress.has_begun_epoch = true;
   progress.is_established = is_established();
+  progress.synced_voters = sync_tracker_.get_synced_voters();
   // Release 0.2.0 has no journal to return to, if it takes over during a snapshot that undoes an uncommitted entry.
   const bool needs_commit = assignment_.feature_level < FeatureLevel::release_0_3;
   for (const auto& [member, sender] : senders_) {

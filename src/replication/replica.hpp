@@ -12,6 +12,7 @@
 #include "replication/log_receiver.hpp"
 #include "replication/log_sender.hpp"
 #include "replication/state_machine.hpp"
+#include "replication/sync_tracker.hpp"
 
 namespace pomona::replication {
 
@@ -23,9 +24,9 @@ struct OutgoingMessage {
 // Checks the size, the encoding and the version of a message from any connection.
 Result<Message> decode_message(std::string_view bytes);
 
-// After each batch of inputs, and at least every 10 ms: release the effects of entries up to get_commit_index, send
-// take_messages, call apply_committed_entries and poll_journal, and pass get_progress to the coordinator if it has
-// changed.
+// After each batch of inputs or sync of the journal, and at least every 10 ms: release the effects of entries up to
+// get_commit_index, send take_messages, call apply_committed_entries and poll_journal, and pass get_progress to the
+// coordinator if it has changed.
 class Replica {
  public:
   Replica(const Config& config, StateMachine& state_machine);
@@ -47,6 +48,12 @@ class Replica {
   // Loads or compacts a part of the journal, and returns the time of the next call. The state machine must reflect
   // exactly the appended entries. During a load the replica ignores messages, and defers its assignment.
   TimePoint poll_journal(TimePoint now);
+
+  // On the active, once the log has the entries that begin the epoch: counts the syncs of the voters. Returns the index
+  // up to which a quorum has synced the log, which is all that may be acknowledged.
+  LogIndex poll_syncs(TimePoint now);
+  // True on an active that has waited for kSyncTimeout for the sync of a committed entry.
+  bool is_sync_overdue() const { return sync_tracker_.is_overdue(); }
 
   // A follower that could not serve the calls is not offered for the view.
   void set_engine_coverage(Message::EngineCoverage coverage);
@@ -103,6 +110,7 @@ class Replica {
   // To the followers of an active. A follower has one while the winner of its epoch fetches the log.
   std::map<failover::VoterProcess, LogSender> senders_;
   std::optional<LogReceiver> receiver_;
+  SyncTracker sync_tracker_;
   std::uint64_t session_counter_ = 0;
   // 0 unless this replica is active.
   LogIndex epoch_start_index_ = 0;

@@ -35,6 +35,8 @@ struct ReplicaState {
   LogIndex commit_index = 0;
   // The state is an incomplete snapshot.
   bool is_restoring = false;
+  // On the active: see Append.is_quorum_synced.
+  bool is_quorum_synced = false;
   // An encoded proto::JournalMetadata, which the journal stores with the log.
   std::string metadata;
 };

@@ -2,14 +2,20 @@
 
 #include <fcntl.h>
 
+#include "common/thread_priority.hpp"
 #include "net/logging.hpp"
+#include "replication/journal_format.hpp"
 
 namespace pomona::witness {
 namespace {
 
 using port::check_system_call;
+using replication::encode_journal_preamble;
+using replication::kJournalPreambleSize;
 
 constexpr std::uint64_t kMaxReadSize = 256 << 10;
+// Of the next file's copy, while no version is published.
+constexpr Duration kPollInterval = 100ms;
 
 // Replaces `buffer` with bytes of `source` from `offset` on. Returns false if its file has been closed.
 bool read_source(const JournalCopier::Source& source, std::uint64_t offset, std::string& buffer) {
@@ -35,11 +41,14 @@ JournalCopier::~JournalCopier() {
   input_condition_.notify_one();
 }
 
-void JournalCopier::set_current_source(Source source, std::uint64_t version) {
-  const std::scoped_lock lock(mutex_);
+void JournalCopier::set_current_source(Source source, replication::JournalVersion version) {
+  std::unique_lock lock(mutex_);
   if (inputs_.next.has_same_file(source)) inputs_.next = {};
   inputs_.current = std::move(source);
   inputs_.version = version;
+  if (std::exchange(inputs_.is_sync_requested, true)) return;
+  lock.unlock();
+  input_condition_.notify_one();
 }
 
 void JournalCopier::set_next_source(Source source) {
@@ -56,11 +65,9 @@ void JournalCopier::release_file(std::shared_ptr<const port::Descriptor> file) {
   closer_loop_.post_task([file = std::move(file)] {});
 }
 
-void JournalCopier::request_sync() {
-  std::unique_lock lock(mutex_);
-  if (std::exchange(inputs_.is_sync_requested, true)) return;
-  lock.unlock();
-  input_condition_.notify_one();
+replication::JournalVersion JournalCopier::get_synced_version() const {
+  const std::scoped_lock lock(mutex_);
+  return synced_version_;
 }
 
 std::string JournalCopier::get_error() const {
@@ -71,16 +78,18 @@ std::string JournalCopier::get_error() const {
 
 void JournalCopier::run_thread() {
   pthread_setname_np(pthread_self(), "journal-copier");
+  // Responses wait for it.
+  if (!set_thread_priority(Priority::high)) spdlog::info("event=priority_not_permitted thread=journal-copier");
   Result<> result;
   for (TimePoint deadline = Clock::now();;) {
     const Inputs inputs = wait_for_inputs(deadline, result.has_value());
-    deadline = Clock::now() + kSyncInterval;
+    deadline = Clock::now() + kPollInterval;
     result = catch_file_error([&] {
       if (inputs.current.size > 0 && (path_.empty() || sync_current_file(inputs.current))) {
-        synced_version_ = inputs.version;
+        report_sync(inputs.version);
       }
-      if (inputs.is_sync_requested && !inputs.is_stopping) handle_sync_();
       if (inputs.next.size > 0 && !path_.empty()) extend_copy(next_copy_, inputs.next);
+      test_idle_disk();
     });
     if (!result) {
       // After a failed sync, the kernel may have dropped the unwritten pages. So the next attempt writes a new file.
@@ -119,7 +128,8 @@ bool JournalCopier::sync_current_file(const Source& source) {
 
 bool JournalCopier::extend_copy(std::optional<Copy>& copy, const Source& source) {
   if (!copy || !copy->source.has_same_file(source)) {
-    copy.emplace(Copy{{source.file}, open_file(temporary_path_, O_WRONLY | O_CREAT | O_TRUNC)});
+    copy.emplace(Copy{{source.file, kJournalPreambleSize}, open_file(temporary_path_, O_WRONLY | O_CREAT | O_TRUNC)});
+    write_bytes(copy->target, path_, 0, encode_journal_preamble(kJournalPreambleSize));
   }
   if (copy->source.size >= source.size) return true;
   for (std::uint64_t offset = copy->source.size; offset < source.size; offset += buffer_.size()) {
@@ -127,8 +137,25 @@ bool JournalCopier::extend_copy(std::optional<Copy>& copy, const Source& source)
     write_bytes(copy->target, path_, offset, buffer_);
   }
   check_system_call(fdatasync(copy->target.get()), "sync " + path_);
+  sync_time_ = Clock::now();
   copy->source.size = source.size;
+  // It reaches the disk with the next sync, and lets a load tell damage from a torn write.
+  write_bytes(copy->target, path_, 0, encode_journal_preamble(source.size));
   return true;
+}
+
+void JournalCopier::test_idle_disk() {
+  if (!current_copy_ || Clock::now() < sync_time_ + kSyncTimeout) return;
+  write_bytes(current_copy_->target, path_, 0, encode_journal_preamble(current_copy_->source.size));
+  check_system_call(fdatasync(current_copy_->target.get()), "sync " + path_);
+  sync_time_ = Clock::now();
+}
+
+void JournalCopier::report_sync(replication::JournalVersion version) {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(synced_version_, version).number == version.number || inputs_.is_stopping) return;
+  lock.unlock();
+  handle_sync_();
 }
 
 void JournalCopier::report_result(const Result<>& result) {

@@ -154,7 +154,7 @@ void JournalFiles::close_file(File file) {
   if (auto& descriptor = get_file(file).descriptor) copier_.release_file(std::move(descriptor));
 }
 
-void JournalFiles::publish_version(std::uint64_t version, std::uint64_t size) {
+void JournalFiles::publish_version(replication::JournalVersion version, std::uint64_t size) {
   copier_.set_current_source({get_file(File::current).descriptor, size}, version);
 }
 

@@ -12,7 +12,7 @@ class JournalFiles final : public replication::JournalStorage {
  public:
   // Locks the files against other processes and checks that they open, or throws std::runtime_error. Without a runtime
   // directory, the runtime files are in the state directory. Without either, they end with the process. `handle_sync`
-  // is called on another thread, after a requested sync.
+  // is called on another thread, after the sync of a new version.
   JournalFiles(const VoterDirectories& directories, GroupId group, failover::VoterId voter,
                std::function<void()> handle_sync);
 
@@ -25,9 +25,8 @@ class JournalFiles final : public replication::JournalStorage {
   Result<> replace_current_file() override;
   void remove_file(File file) override;
 
-  void publish_version(std::uint64_t version, std::uint64_t size) override;
-  void request_sync() override { copier_.request_sync(); }
-  std::uint64_t get_synced_version() const override { return copier_.get_synced_version(); }
+  void publish_version(replication::JournalVersion version, std::uint64_t size) override;
+  replication::JournalVersion get_synced_version() const override { return copier_.get_synced_version(); }
   std::string get_sync_error() const override { return copier_.get_error(); }
 
  private:

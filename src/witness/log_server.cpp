@@ -60,7 +60,7 @@ TimePoint LogServer::run_iteration() {
 void LogServer::open_journal(Group& group, TimePoint now) {
   const failover::FollowOrder& order = group.order;
   const Result<> result = catch_file_error([&] {
-    group.files.emplace(directories_, order.group, order.voter, [] {});
+    group.files.emplace(directories_, order.group, order.voter, [this] { loop_.post_task([] {}); });
     check_journal(*group.files, order.virtual_endpoints);
   });
   if (result) return follower_.add_group(order, &*group.files);

@@ -21,26 +21,14 @@ from verdict import Verdict, Violation
 REQUIRED_CHECKS = ("P1 call exists", "P2 payload is the peer's", "P3 gap", "P3 prompt keeps its offset",
                    "P4 RTCP identity", "P4 digit is heard once", "P4 digit is complete", "P5 no older epoch",
                    "P6 acknowledged load")
-# The operations whose loss in a power failure makes a call fail each check. P2 is never excused.
-LOSS_CAUSES = {"P1 call exists": ("create",), "P1 ng dialog is the same": ("create",),
-               "P1 rule is as acknowledged": ("create", "update"), "P3 gap": ("create", "update"),
-               # A duplicate can repeat a lost offer, and a delete may only end an offer that is unanswered again.
-               "P1 ended call stays absent": ("negotiation", "delete"),
-               # A stream that has just started loses its anchor too.
-               **dict.fromkeys(["P4 sequence number", "P4 timestamp", "P4 timestamp follows time"],
-                               ("create", "negotiation"))}
 
 
 def judge_record(record: Record) -> Verdict:
     history, faults, verdict = History(record), record.list_events(Fault), Verdict()
     for call in history.calls.values():
-        first_index = len(verdict.violations)
         RuleChecker(call, verdict).check_rule()
         for leg in call.legs:
             LegChecker(history, faults, call, leg, verdict).check_leg()
-        verdict.violations[first_index:] = [
-            violation for violation in verdict.violations[first_index:]
-            if not call.may_have_lost(LOSS_CAUSES.get(violation.check, ()), violation.time)]
     for datagram in history.unattributed_datagrams:
         verdict.judge_item("P2 endpoint belongs to the call", history.is_from_unnamed_leg(datagram), datagram.time,
                            "packet on port {} from {}, which no response named", datagram.port, datagram.peer)

@@ -43,6 +43,7 @@ class Cluster:
     namespace: str
     engine_count: int
     engine_capacity: int
+    group_count: int
 
     def read_description(self) -> Any:
         """Returns cluster.json, with the relays of the first group only."""
@@ -123,7 +124,7 @@ def start_cluster(directory: Path, options: ClusterOptions, timers: Timers) -> I
     # A call whose teardown is lost keeps its capacity until the idle timeout.
     capacity = round((background_call_count * 1.1 + 6 * options.call_count + options.lifetime_call_count)
                      / (engine_count - 3))
-    cluster = Cluster(directory / "lab", f"pomona-audit-{os.getpid()}", engine_count, capacity)
+    cluster = Cluster(directory / "lab", f"pomona-audit-{os.getpid()}", engine_count, capacity, options.group_count)
     # A documented default is left to the relay, so that the audit checks it too.
     settings = "".join(f"{key} = {value}\n" for key, value in asdict(timers).items() if value != getattr(Timers, key))
     scenario_path = directory / "scenario.toml"

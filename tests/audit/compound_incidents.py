@@ -101,7 +101,8 @@ class CompoundIncidentGenerator:
         return [
             (make_outage("all_relays_restart", RECOVERY_TIMEOUT_S), [make_restart(RELAY_NODES)], 0),
             (make_outage("all_relays_reboot", RECOVERY_TIMEOUT_S), [make_restart(RELAY_NODES, reboots=True)], 0),
-            (replace(make_outage("all_voters_reboot", RECOVERY_TIMEOUT_S), is_power_loss=True),
+            (replace(make_outage("all_voters_reboot", RECOVERY_TIMEOUT_S),
+                     is_fleet_power_loss=self._cluster.group_count > 1),
              [make_restart(VOTERS, reboots=True)], 0),
             (make_relay_fault("stale_standbys", 0, "all"),
              [partial(self._crash_during_pause, random.uniform(0.03, 0.4))], 1),

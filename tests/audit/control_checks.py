@@ -30,9 +30,7 @@ def check_responses(history: History, verdict: Verdict) -> None:
         if exchange.outcome == "unanswered":
             is_answered = exchange.is_late_duplicate() or any(fault.is_outage_at(exchange.end_time) for fault in faults)
         else:
-            is_answered = exchange.outcome != "error" or exchange.is_duplicate or (
-                "version_mismatch" in str(exchange.attempts[-1:])
-                and history.calls[call.number].may_have_lost(("update",), exchange.start_time))
+            is_answered = exchange.outcome != "error" or exchange.is_duplicate
         verdict.judge_item("request is answered", is_answered, *context)
         if exchange.is_refused_for_outage() and not exchange.is_duplicate:
             scopes = {fault.allowed_refusals for fault in faults if fault.is_outage_at(exchange.end_time)}
@@ -56,7 +54,7 @@ def check_quarantine(history: History, verdict: Verdict) -> None:
     # By endpoint and call: the latest time at which it can have been allocated, and the earliest of its release.
     uses: dict[str, dict[int, tuple[float, float]]] = defaultdict(dict)
     for number, call in history.calls.items():
-        for exchange in [] if call.may_have_lost(("create",)) else call.exchanges:
+        for exchange in call.exchanges:
             for endpoint in filter(None, exchange.local_endpoints):
                 uses[endpoint][number] = uses[endpoint].get(number, (exchange.end_time,))[0], exchange.start_time
     for endpoint, intervals in uses.items():

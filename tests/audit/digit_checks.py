@@ -67,7 +67,6 @@ def list_due_digits(call: CallHistory, leg: Leg, outages: list[Outage]) -> Digit
     """Returns the digits that were sent in full, while the call had audio, and outside every outage."""
     def is_due(start_time: float, end_time: float) -> bool:
         return (any(start <= start_time and end_time <= end for start, end in call.list_audio_intervals())
-                and not call.may_have_lost(("create", "update"), end_time)
                 and not any(outage.start_time <= end_time and start_time <= outage.end_time
                             and call.may_be_affected(outage.fault, end_time) for outage in outages))
 

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from record import MAX_LOST_DURATION_S, Call, Datagram, Endpoint, Exchange, Fault, Record, parse_endpoint
+from record import Call, Datagram, Endpoint, Exchange, Fault, Record, parse_endpoint
 
 # An ng delete is acknowledged before its packets have drained, and so is a query that finds the call deleted. Only the
 # next setup on the endpoint waits for that.
@@ -43,8 +43,6 @@ class CallHistory:
     exchanges: list[Exchange] = field(default_factory=list)
     # The end of the last exchange, except for queries that did not find the call.
     last_use_time: float = 0
-    # The exchanges that were acknowledged just before a power loss.
-    unsynced_changes: list[Exchange] = field(default_factory=list)
 
     def get_source_leg(self, leg: Leg) -> Leg:
         """Returns the leg whose audio `leg` hears in an echo or a bridge."""
@@ -55,7 +53,7 @@ class CallHistory:
         for exchange in reversed(self.exchanges[:-1]):
             if exchange.operation == "reoffer":
                 return True
-            if exchange.operation == "update" and exchange.outcome == "ok" and exchange not in self.unsynced_changes:
+            if exchange.operation == "update" and exchange.outcome == "ok":
                 break
         return False
 
@@ -68,15 +66,6 @@ class CallHistory:
         # An ng call's engine is unknown until its first query.
         engines = {report.engine for report in reports[first_index:]}
         return not (fault.engines and engines and engines.isdisjoint(fault.engines))
-
-    def may_have_lost(self, operations: tuple[str, ...], time: float = math.inf) -> bool:
-        """Returns whether a power loss may have undone one of `operations` that was acknowledged before `time`.
-
-        "negotiation" stands for the offers and answers of an ng call.
-        """
-        if "negotiation" in operations and self.call.protocol == "ng":
-            operations += ("create", "update", "reoffer")
-        return any(change.operation in operations and change.end_time <= time for change in self.unsynced_changes)
 
     def is_direct_throughout(self, start_time: float, end_time: float) -> bool:
         earlier = [exchange for exchange in self.exchanges if exchange.end_time < start_time][-1:]
@@ -102,7 +91,6 @@ class History:
         self.record = record
         self.calls = {call.number: CallHistory(call, [Leg(0), Leg(1)] if call.service == "bridge" else [Leg(0)])
                       for call in record.list_events(Call)}
-        self._power_loss_times = [fault.start_time for fault in record.list_events(Fault) if fault.is_power_loss]
         # Received from an endpoint that no response has named.
         self.unattributed_datagrams: list[Datagram] = []
         # By port: those of acknowledged requests, and those of unanswered requests, which may have taken effect.
@@ -129,9 +117,7 @@ class History:
 
     def is_from_unnamed_leg(self, datagram: Datagram) -> bool:
         """Returns whether the port of `datagram` may get packets from a leg whose endpoint no response stated."""
-        return any((not (call := self.calls[binding.call_number]).legs[binding.leg_index].is_named
-                    # A duplicate of a lost setup creates the call anew, with other endpoints.
-                    or call.may_have_lost(("create",), datagram.time))
+        return any(not self.calls[binding.call_number].legs[binding.leg_index].is_named
                    and binding.is_rtcp == datagram.peer[1] % 2
                    and self.permits_packet(binding, datagram.port, datagram.time)
                    for binding in self.list_bindings(datagram.port))
@@ -139,9 +125,6 @@ class History:
     def _add_exchange(self, exchange: Exchange) -> None:
         call = self.calls[exchange.call_number]
         call.exchanges.append(exchange)
-        if exchange.outcome == "ok" and any(abs(exchange.end_time - time) <= MAX_LOST_DURATION_S
-                                            for time in self._power_loss_times):
-            call.unsynced_changes.append(exchange)
         if (exchange.operation, exchange.outcome) != ("get", "not_found"):
             call.last_use_time = exchange.end_time
         for leg, endpoint in zip(call.legs, exchange.local_endpoints):

@@ -108,15 +108,15 @@ class LegChecker:
 
     def _is_gap_allowed(self, fault: Fault, start: float, end: float) -> bool:
         timer_start_time = fault.applied_time if fault.is_outage else min(start, fault.applied_time)
-        if fault.is_power_loss and start <= fault.applied_time:
+        if fault.is_fleet_power_loss and start <= fault.applied_time:
             # The leg gets nothing until its own next packet.
             timer_start_time = next((sent.time for sent in self._leg.sent_rtp if sent.time >= fault.applied_time), end)
         return (start >= fault.start_time - MAX_UNAFFECTED_GAP_S and end <= timer_start_time + fault.recovery_timeout_s
                 and self._call.may_be_affected(fault, end))
 
     def _awaits_source(self, time: float) -> bool:
-        """After a power loss, the leg gets nothing until its own next packet."""
-        return any(fault.is_power_loss and fault.applied_time <= time
+        """After a power loss in a fleet, the leg gets nothing until its own next packet."""
+        return any(fault.is_fleet_power_loss and fault.applied_time <= time
                    and not any(fault.applied_time <= sent.time <= time for sent in self._leg.sent_rtp)
                    for fault in self._faults)
 

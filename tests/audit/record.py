@@ -14,8 +14,6 @@ PACKET_SAMPLE_COUNT = 160
 DTMF_PAYLOAD_TYPE = 101
 DIGIT_PACKET_COUNT = 8
 OUTAGE_CAUSES = ("no engine answers the new active", "the new active does not have the log yet")
-# The interval of a journal's disk copy, and the time for one sync and for stopping the voters.
-MAX_LOST_DURATION_S = 0.15
 RTP_HEADER = struct.Struct("!BBHII")
 # Call number, leg index and packet number. An audio payload is ten copies of it.
 PAYLOAD_TAG = struct.Struct("!IIQ")
@@ -112,8 +110,8 @@ class Fault:
     allowed_refusals: str = "none"  # or normal (priority), all
     # No service is promised before applied_time, at which all nodes run again. recovery_timeout_s counts from then.
     is_outage: bool = False
-    # Every listed journal is lost, so the changes of the last MAX_LOST_DURATION_S may be lost too.
-    is_power_loss: bool = False
+    # A group of a fleet starts from disk, so each leg is silent until it sends.
+    is_fleet_power_loss: bool = False
     start_time: float = 0
     applied_time: float = 0
     end_time: float = 0

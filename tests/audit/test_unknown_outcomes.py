@@ -113,24 +113,14 @@ def test_outage_excuses_a_refused_teardown_only_with_setups(allowed_refusals: st
     assert (REFUSAL not in list_failed_checks("http", [outage, SETUP, teardown])) == is_excused
 
 
-@pytest.mark.parametrize("is_power_loss, start_time, is_excused",
-                         [(True, 0.6, True), (True, 0.7, False), (False, 0.6, False)])
-def test_only_a_power_loss_excuses_the_loss_of_a_recent_setup(is_power_loss: bool, start_time: float,
-                                                              is_excused: bool) -> None:
-    outage = replace(OUTAGE, is_power_loss=is_power_loss, start_time=start_time)
-    items: list[Item] = [outage, SETUP, make_exchange(20, "get", "not_found")]
-    assert (EXISTS not in list_failed_checks("http", items)) == is_excused
-
-
-def test_lost_update_excuses_no_loss_of_its_call() -> None:
-    items: list[Item] = [replace(OUTAGE, is_power_loss=True, start_time=1.6), SETUP, make_exchange(1, "update"),
-                         make_exchange(20, "get", "not_found")]
-    assert EXISTS in list_failed_checks("http", items)
+def test_power_loss_excuses_no_loss_of_a_recent_setup() -> None:
+    outage = replace(OUTAGE, is_fleet_power_loss=True, start_time=0.6)
+    assert EXISTS in list_failed_checks("http", [outage, SETUP, make_exchange(20, "get", "not_found")])
 
 
 @pytest.mark.parametrize("next_time, is_excused", [(30, True), (10.1, False)])
-def test_audio_resumes_after_a_power_loss_once_the_leg_sends(next_time: float, is_excused: bool) -> None:
-    items: list[Item] = [replace(OUTAGE, is_power_loss=True), make_exchange(0, "create", expects_audio=True),
+def test_audio_resumes_after_a_fleet_power_loss_once_the_leg_sends(next_time: float, is_excused: bool) -> None:
+    items: list[Item] = [replace(OUTAGE, is_fleet_power_loss=True), make_exchange(0, "create", expects_audio=True),
                          *(make_packet(time)._replace(is_sent=True) for time in (1, next_time)),
                          make_exchange(20, "delete")]
     assert (GAP not in list_failed_checks("http", items)) == is_excused

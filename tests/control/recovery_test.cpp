@@ -68,10 +68,6 @@ class RecoveryTest : public ScriptedGroupTest {
     for (const auto& engine : engines) engine->is_running = !engine->is_running;
   }
 
-  void sync_disk_copies() {
-    for (replication::MemoryJournalStorage& journal : journals) journal.sync_disk_copy();
-  }
-
   // The active has these calls and no others, answers for each, and sends to each at once.
   void expect_calls(const RemotePorts& expected_ports) {
     RemotePorts ports;
@@ -426,10 +422,17 @@ TEST_F(RecoveryTest, LegsWaitForTheirSourcesAfterALongLapseOfTheLease) {
   EXPECT_TRUE(get_leg("a").awaits_source);
 }
 
-TEST_F(RecoveryTest, EveryLegWaitsForItsSourceAfterAStartFromDisk) {
+TEST_F(RecoveryTest, PowerLossKeepsAcknowledgedChangesAndMutesNoLeg) {
   create_call(describe_held_call("held", 2000), 0);
-  sync_disk_copies();
-  for (replication::MemoryJournalStorage& journal : journals) journal.syncs_on_request = false;
+  ASSERT_EQ(execute_request(DeleteCall{"a"}).outcome, Outcome::ok);
+  lose_power();
+  EXPECT_THAT(list_calls(), ElementsAre("b", "c", "held"));
+  for (const std::string id : {"b", "c", "held"}) EXPECT_FALSE(get_leg(id).awaits_source) << id;
+}
+
+TEST_F(RecoveryTest, EveryLegWaitsForItsSourceAfterAStartFromDamagedDisks) {
+  create_call(describe_held_call("held", 2000), 0);
+  limit_disk_copies();
   ASSERT_EQ(execute_request(DeleteCall{"held"}).outcome, Outcome::ok);
   update_call("b", 3000);
   create_call(describe_call("lost", 2000), 0);
@@ -443,17 +446,16 @@ TEST_F(RecoveryTest, EveryLegWaitsForItsSourceAfterAStartFromDisk) {
 }
 
 // The revert of a tentative setup may attach it again.
-TEST_F(RecoveryTest, DetachedLegWaitsForItsSourceAfterAStartFromDisk) {
+TEST_F(RecoveryTest, DetachedLegWaitsForItsSourceAfterAStartFromDamagedDisks) {
   create_call(describe_call("newer", kInitialPorts.at("a")), 0);
-  sync_disk_copies();
+  limit_disk_copies();
   lose_power();
   EXPECT_TRUE(get_rule("a").legs[0].is_detached);
   EXPECT_TRUE(get_rule("a").legs[0].is_unconfirmed);
 }
 
 TEST_F(RecoveryTest, UpdateWithTheVersionOfALostOneReachesItsEngine) {
-  sync_disk_copies();
-  for (replication::MemoryJournalStorage& journal : journals) journal.syncs_on_request = false;
+  limit_disk_copies();
   update_call("b", 3000);
   lose_power();
   ASSERT_EQ(get_rule("b").version, 1U);
@@ -463,10 +465,13 @@ TEST_F(RecoveryTest, UpdateWithTheVersionOfALostOneReachesItsEngine) {
 
 TEST_F(RecoveryTest, GroupTimeDoesNotStepBackWithTheWallClock) {
   advance_time(10s);
-  sync_disk_copies();
-  const GroupTime entry_time = get_table().get_entry_time();
+  // Packets are sent until just before the next entry.
+  wait_until([&, entry_time = get_table().get_entry_time()] { return get_table().get_entry_time() > entry_time; });
+  advance_time(OutageMonitor::kMaxEntryInterval - 10ms);
+  const GroupTime last_time = get_active().clock.to_group_time(now);
   lose_power(/*clock_step=*/-1h);
-  EXPECT_NEAR(get_active().clock.to_group_time(now) / 1ms, entry_time / 1ms, 10);
+  EXPECT_GT(get_active().clock.to_group_time(now), last_time);
+  EXPECT_LT(get_active().clock.to_group_time(now), last_time + OutageMonitor::kMaxUnloggedTime);
   const GroupClock clock = get_active().clock;
   replace_active(1);
   EXPECT_EQ(get_active().clock, clock);

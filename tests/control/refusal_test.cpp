@@ -48,7 +48,7 @@ TEST_F(RefusalTest, RevertAfterAStartFromDiskLeavesItsLegWaitingForTheSource) {
   set_deciding(true);
   submit_request(UpdateCall{describe_recording("a", 3000), get_rule("a").version});
   advance_time(20ms);
-  for (replication::MemoryJournalStorage& journal : journals) journal.sync_disk_copy();
+  limit_disk_copies();
   lose_power();
   set_deciding(false);
   advance_time(10s);
@@ -57,7 +57,7 @@ TEST_F(RefusalTest, RevertAfterAStartFromDiskLeavesItsLegWaitingForTheSource) {
 }
 
 TEST_F(RefusalTest, RevertDoesNotConfirmALegThatWasWaitingForTheSource) {
-  for (replication::MemoryJournalStorage& journal : journals) journal.sync_disk_copy();
+  limit_disk_copies();
   lose_power();
   advance_time(100ms);
   EXPECT_EQ(update_call(describe_recording("a", 3000)), Outcome::engine_refused);

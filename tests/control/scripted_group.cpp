@@ -134,6 +134,11 @@ void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,
       for (const std::size_t standby : standbys) {
         assignment.followers.push_back({relays[standby]->member, failover::FollowerStage::listed});
       }
+      if (feature_level >= FeatureLevel::release_0_3_1) {
+        std::vector<failover::VoterMember>& voters = assignment.sync_voters.emplace().current;
+        for (const std::size_t relay : listed_relays_) voters.push_back({static_cast<failover::VoterId>(relay)});
+        voters.push_back({static_cast<failover::VoterId>(kNodeCount)});
+      }
       if (joining_relay) assignment.followers.push_back({relays[*joining_relay]->member});
     }
     if (voter.is_running) voter.controller.handle_assignment(assignment, now);
@@ -143,7 +148,8 @@ void ScriptedGroupTest::set_standbys(const std::vector<std::size_t>& standbys,
 void ScriptedGroupTest::start_epoch(std::size_t relay, const std::vector<std::size_t>& standbys) {
   assignment_.epoch = Epoch{to_underlying(assignment_.epoch) + 1};
   assignment_.active = relays[relay]->member;
-  assignment_.may_lack_changes = std::exchange(has_lost_power_, false);
+  assignment_.may_lack_commits = std::exchange(has_lost_power_, false);
+  assignment_.may_lack_changes = assignment_.may_lack_commits && !has_intact_disks_;
   if (!listed_relays_.contains(relay)) fetch_log(relay);
   set_standbys(standbys);
 }
@@ -167,11 +173,18 @@ Duration ScriptedGroupTest::restart_relays() {
   return now - start_time;
 }
 
+void ScriptedGroupTest::limit_disk_copies() {
+  std::ranges::transform(journals, disk_backups_.emplace().begin(), &replication::MemoryJournalStorage::disk_copy);
+  has_intact_disks_ = false;
+}
+
 void ScriptedGroupTest::lose_power(Duration clock_step) {
   for (std::size_t index = 0; index < kVoterCount; ++index) {
     get_voter(index).reset();
     journals[index].lose_power();
+    if (disk_backups_) journals[index].disk_copy = disk_backups_->at(index);
   }
+  disk_backups_.reset();
   start_voter(kNodeCount);
   assignment_.clock.origin -= clock_step;
   listed_relays_ = {0};

@@ -101,6 +101,8 @@ class ScriptedGroupTest : public testing::Test {
   void start_epoch(std::size_t relay, const std::vector<std::size_t>& standbys = {});
   // Restarts every relay, and returns how long relay 0 then takes to serve.
   Duration restart_relays();
+  // The next lose_power finds the disk copies damaged from their present end on.
+  void limit_disk_copies();
   // Every voter restarts without its runtime directory, and relay 0 with a clock that is `clock_step` ahead.
   void lose_power(Duration clock_step = {});
   void advance_time(Duration duration);
@@ -149,6 +151,8 @@ class ScriptedGroupTest : public testing::Test {
   // The relays whose journals have every committed entry.
   std::set<std::size_t> listed_relays_{0};
   bool has_lost_power_ = false;
+  std::optional<std::array<std::string, kVoterCount>> disk_backups_;
+  bool has_intact_disks_ = true;
   std::uint64_t last_id_ = 0;
 };
 

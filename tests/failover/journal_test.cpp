@@ -51,7 +51,7 @@ TEST_F(JournalTest, EveryVoterIsListedAndHasTheLog) {
     EXPECT_EQ(find_machine(index)->values, acknowledged);
   }
   EXPECT_TRUE(get_active_assignment().commits_to_journals);
-  EXPECT_FALSE(get_active_assignment().needs_sync);
+  EXPECT_EQ(get_active_assignment().sync_voters, chosen_view.voters);
 }
 
 TEST_F(JournalTest, RestartOfEveryProcessKeepsTheJournalsAndTheGroupClock) {
@@ -110,10 +110,55 @@ TEST_F(JournalTest, PowerLossOfEveryVoterStartsFromTheNewestDiskCopy) {
   advance_time(1050ms);
   for (int index = 0; index < get_node_count(); ++index) reboot_node(index);
   EXPECT_LT(wait_until_serving(), 50ms);
-  EXPECT_THAT(trace, HasSubstr("voter=witness-4 may_lack_changes=true"));
-  EXPECT_TRUE(get_active_assignment().may_lack_changes);
-  EXPECT_THAT(lost_value_count, testing::AllOf(testing::Gt(0U), testing::Le(100U)));
+  EXPECT_THAT(trace, HasSubstr("voter=witness-4 may_lack_changes=false"));
+  EXPECT_TRUE(get_active_assignment().may_lack_commits);
+  EXPECT_EQ(lost_value_count, 0U);
   EXPECT_LT(get_clock_error(), 2ms);
+}
+
+// Witness 4 may have synced an acknowledged entry together with the two voters whose copies are damaged.
+TEST_F(JournalTest, UnlistedVoterIsAwaitedOnlyWithoutAQuorumOfIntactDiskCopies) {
+  for (const int damaged_count : {1, 2}) {
+    set_isolated(4, true);
+    wait_until([&] { return !has_listed_journal(4); });
+    for (const int index : {0, 1, 2, 3}) kill_node(index);
+    for (int index = 0; index < damaged_count; ++index) journals.at(index).disk_copy.pop_back();
+    for (const int index : {0, 1, 2, 3}) reboot_node(index);
+    advance_time(2s);
+    EXPECT_EQ(is_serving(get_active_index()), damaged_count == 1);
+    set_isolated(4, false);
+    wait_until([&] { return is_serving(get_active_index()) && has_listed_journal(4); });
+    EXPECT_FALSE(get_active_assignment().may_lack_changes);
+  }
+}
+
+TEST_F(JournalTest, JournalThatHasLostSyncedEntriesIsNotIntactAfterAFurtherPowerLoss) {
+  for (int index = 0; index < get_node_count(); ++index) {
+    kill_node(index);
+    if (index < 3) journals.at(index).disk_copy.pop_back();
+  }
+  // Alone, each replaces its disk copy by an undamaged one.
+  for (const int index : {0, 1, 2}) {
+    reboot_node(index);
+    advance_time(500ms);
+    kill_node(index);
+  }
+  for (int index = 0; index < get_node_count(); ++index) reboot_node(index);
+  wait_until_serving();
+  EXPECT_TRUE(get_active_assignment().may_lack_changes);
+}
+
+TEST_F(JournalTest, JointViewLastsUntilAQuorumOfTheNewVotersHasSynced) {
+  for (const int index : {1, 2}) journals.at(index).sync_error = "Input/output error";
+  for (const int index : {0, 1, 2}) {
+    for (const int witness : {3, 4}) set_voter_configured(index, witness, false);
+  }
+  advance_time(500ms);
+  EXPECT_TRUE(chosen_view.voters.is_joint());
+  journals.at(1).sync_error.clear();
+  advance_time(200ms);
+  EXPECT_FALSE(chosen_view.voters.is_joint());
+  EXPECT_EQ(chosen_view.voters.current.size(), 3U);
 }
 
 class SilentJournalTest : public JournalTest {
@@ -234,7 +279,7 @@ TEST_F(JournalTest, NewVotersJoinOnlyOnceAQuorumOfThemIsListed) {
   for (const int index : {1, 2}) set_voter_configured(0, index, false);
   advance_time(100ms);
   ASSERT_EQ(count_voters(), 1U);
-  EXPECT_TRUE(get_active_assignment().needs_sync);
+  EXPECT_EQ(get_active_assignment().sync_voters.value().current.size(), 1U);
   for (const int index : {1, 2}) kill_node(index);
   for (const int index : {3, 4}) set_stream_stalled(index, true);
   configure_witnesses(true);
@@ -243,7 +288,7 @@ TEST_F(JournalTest, NewVotersJoinOnlyOnceAQuorumOfThemIsListed) {
   set_stream_stalled(3, false);
   EXPECT_LT(measure_commit_stall(), 2ms);
   EXPECT_EQ(count_voters(), 3U);
-  EXPECT_FALSE(get_active_assignment().needs_sync);
+  EXPECT_EQ(get_active_assignment().sync_voters, chosen_view.voters);
 }
 
 class ThreeJournalsTest : public JournalTest {

@@ -416,7 +416,7 @@ void SimulatedGroup::check_epoch_start(const Relay& relay) {
   const bool has_intact_journal = std::ranges::any_of(listed_journals_, [&](const auto& entry) {
     return journal_ids_.at(get_node_index(entry.first)) == entry.second;
   });
-  if (!relay.assignment.may_lack_changes || (has_intact_journal && !allows_loss)) {
+  if (!relay.assignment.may_lack_commits || (has_intact_journal && !allows_loss)) {
     return check_property(first_lost == acknowledged.end(), "a new active lacks an acknowledged entry");
   }
   lost_value_count += acknowledged.end() - first_lost;
@@ -444,6 +444,7 @@ void SimulatedGroup::poll_replica(Relay& relay) {
     send_stream_message(relay.index, get_node_index(message.destination), std::move(message.payload));
   }
   relay.replica.apply_committed_entries();
+  if (relay.replica.can_append()) relay.replica.poll_syncs(get_local_time(relay.index));
   Progress progress = relay.replica.get_progress(get_local_time(relay.index));
   for (const VoterAddress& voter : relay.assignment.voters) {
     const int index = get_node_index(voter.id);

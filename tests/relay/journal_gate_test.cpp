@@ -15,11 +15,7 @@ using testing::IsEmpty;
 
 class JournalGateTest : public testing::Test {
  protected:
-  JournalGateTest() {
-    storage.syncs_on_request = false;
-    voter.finish_compaction();
-    gate.handle_assignment({.role = failover::Role::active, .needs_sync = true});
-  }
+  JournalGateTest() { voter.finish_compaction(); }
 
   // Each request changes the log.
   void execute_request(control::Request request) {
@@ -42,8 +38,6 @@ class JournalGateTest : public testing::Test {
     requests.deliver_responses();
   }
 
-  void add_voters() { gate.handle_assignment({.role = failover::Role::active}); }
-
   replication::MemoryJournalStorage storage;
   replication::JournaledList voter{storage, 1};
   RequestQueue requests{{}, [] {}};
@@ -53,41 +47,24 @@ class JournalGateTest : public testing::Test {
   std::string last_message;
 };
 
-TEST_F(JournalGateTest, OnlyVoterAcknowledgesWhatIsSynced) {
-  execute_request(control::CreateCall{});
-  EXPECT_THAT(outcomes, IsEmpty());
-  ASSERT_TRUE(storage.is_sync_requested);
-  storage.sync_disk_copy();
-  execute_request(control::DeleteCall{});
-  EXPECT_THAT(outcomes, ElementsAre(Outcome::ok));
-  EXPECT_TRUE(storage.is_sync_requested);
-}
-
 TEST_F(JournalGateTest, ListingAndSpeculativeReadDoNotWait) {
+  storage.capacity = 0;
   execute_request(control::GetCall{});
   execute_request(control::GetCall{.is_speculative = true});
   execute_request(control::ListCalls{});
   EXPECT_THAT(outcomes, ElementsAre(Outcome::ok, Outcome::ok));
 }
 
-TEST_F(JournalGateTest, ActiveOfSeveralVotersDoesNotDependOnItsDisk) {
-  add_voters();
-  storage.sync_error = "Input/output error";
-  execute_request(control::CreateCall{});
-  EXPECT_THAT(outcomes, ElementsAre(Outcome::ok));
-}
-
-TEST_F(JournalGateTest, FailedDiskLeavesTheOutcomeOpen) {
-  storage.sync_error = "Input/output error";
+TEST_F(JournalGateTest, FullRuntimeDirectoryLeavesTheOutcomeOpen) {
+  storage.capacity = 0;
   execute_request(control::DeleteCall{});
   now += JournalGate::kTimeout;
   release_responses();
   EXPECT_THAT(outcomes, ElementsAre(Outcome::not_active));
-  EXPECT_THAT(last_message, HasSubstr("Input/output error"));
+  EXPECT_THAT(last_message, HasSubstr("No space left on device"));
 }
 
 TEST_F(JournalGateTest, ChangeIsAcknowledgedOnlyOnceTheRuntimeFileHasIt) {
-  add_voters();
   storage.capacity = 0;
   execute_request(control::CreateCall{});
   EXPECT_THAT(outcomes, IsEmpty());

@@ -20,6 +20,7 @@ bool is_prefix(const std::vector<std::string>& prefix, const std::vector<std::st
 class JournalTest : public testing::Test {
  protected:
   JournalTest() {
+    storage.syncs_on_request = false;
     restart_process();
     voter->finish_compaction();
     first_id = get_status().id;
@@ -144,6 +145,7 @@ TEST_F(JournalTest, DamageAtAnyByteOfTheDiskCopyGivesAnEarlierState) {
     ASSERT_FALSE(voter->state.is_restoring || voter->machine.is_restoring);
     ASSERT_TRUE(is_prefix(voter->list_values(), values));
     ASSERT_EQ(voter->state.log.get_last_index(), voter->list_values().size());
+    ASSERT_EQ(get_status().has_loaded_synced_records, index == copy.size());
     value_counts.insert(voter->list_values().size());
   }
   EXPECT_THAT(value_counts, ElementsAre(0, 60, 61, 62, 63));

@@ -4,6 +4,7 @@
 #include <limits>
 #include <optional>
 
+#include "replication/journal_format.hpp"
 #include "replication/journal_storage.hpp"
 
 namespace pomona::replication {
@@ -11,18 +12,34 @@ namespace pomona::replication {
 // A host's journal files in memory. It outlives the Journal, as files outlive a process; tests edit its fields.
 class MemoryJournalStorage final : public JournalStorage {
  public:
-  // Models the background thread's work.
-  void sync_disk_copy() {
-    if (!sync_error.empty() || !published_size_) return;
-    disk_copy = get_file(File::current)->substr(0, *published_size_);
-    synced_version_ = published_version_;
+  // What a sync covers.
+  struct Publication {
+    JournalVersion version;
+    std::uint64_t size = 0;
+    std::uint64_t file_number = 0;
+  };
+
+  // These three model the background thread's work. A sync covers only what was published before its start.
+  std::optional<Publication> start_sync() {
     is_sync_requested = false;
+    return publication_;
   }
+
+  void finish_sync(const std::optional<Publication>& publication) {
+    if (!sync_error.empty() || !publication || publication->file_number != file_number_) return;
+    if (std::exchange(copied_file_number_, file_number_) != file_number_) disk_copy.assign(kJournalPreambleSize, 0);
+    previous_synced_size = disk_copy.size();
+    disk_copy.append(*get_file(File::current), disk_copy.size(), publication->size - disk_copy.size());
+    disk_copy.replace(0, kJournalPreambleSize, encode_journal_preamble(disk_copy.size()));
+    synced_version_ = publication->version;
+  }
+
+  void sync_disk_copy() { finish_sync(start_sync()); }
 
   void restart_process() {
     get_file(File::next).reset();
-    published_size_.reset();
-    published_version_ = synced_version_ = 0;
+    forget_publication();
+    synced_version_ = {};
     is_sync_requested = false;
   }
 
@@ -66,38 +83,43 @@ class MemoryJournalStorage final : public JournalStorage {
   void remove_file(File file) override {
     get_file(file).reset();
     if (file != File::current) return;
-    published_size_.reset();
+    forget_publication();
     is_current_file_foreign = false;
   }
 
-  void publish_version(std::uint64_t version, std::uint64_t size) override {
-    published_version_ = version;
-    published_size_ = size;
-  }
-
-  void request_sync() override {
+  void publish_version(JournalVersion version, std::uint64_t size) override {
+    publication_ = {version, size, file_number_};
     is_sync_requested = true;
     if (syncs_on_request) sync_disk_copy();
   }
 
-  std::uint64_t get_synced_version() const override { return synced_version_; }
+  JournalVersion get_synced_version() const override { return synced_version_; }
   std::string get_sync_error() const override { return sync_error; }
 
   // Of both runtime files together, in bytes.
   std::size_t capacity = std::numeric_limits<std::size_t>::max();
   bool is_current_file_foreign = false;
   std::string disk_copy;
+  // What the preamble of the disk copy had before the last sync.
+  std::uint64_t previous_synced_size = 0;
   // If not empty, the disk copy stays as it is.
   std::string sync_error;
-  // If false, the owner calls sync_disk_copy some time after is_sync_requested has become true.
+  // If false, the owner syncs some time after is_sync_requested has become true.
   bool syncs_on_request = true;
   bool is_sync_requested = false;
 
  private:
+  void forget_publication() {
+    publication_.reset();
+    ++file_number_;
+  }
+
   std::array<std::optional<std::string>, 2> files_;
-  std::optional<std::uint64_t> published_size_;
-  std::uint64_t published_version_ = 0;
-  std::uint64_t synced_version_ = 0;
+  // Increases with each current file and each process.
+  std::uint64_t file_number_ = 1;
+  std::uint64_t copied_file_number_ = 0;
+  std::optional<Publication> publication_;
+  JournalVersion synced_version_;
 };
 
 }  // namespace pomona::replication

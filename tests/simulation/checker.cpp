@@ -179,6 +179,7 @@ void Checker::check_engine_packet(CallNumber session_call, std::size_t leg, Byte
 std::optional<Outage> find_outage(std::string_view message) {
   if (message.ends_with("no engine answers the new active")) return Outage::engines;
   if (message.ends_with("the new active does not have the log yet")) return Outage::voters;
+  if (message.find("no majority of the voters' disks has synced") != std::string_view::npos) return Outage::disks;
   return std::nullopt;
 }
 

@@ -23,7 +23,7 @@ struct Expectations {
   bool has_drain = false;
 };
 
-enum class Outage : std::uint8_t { engines, voters };
+enum class Outage : std::uint8_t { engines, voters, disks };
 
 // Returns the outage that the text of a refusal names.
 std::optional<Outage> find_outage(std::string_view message);

@@ -3,8 +3,9 @@
 namespace pomona::simulation {
 namespace {
 
+// A sync that has failed is repeated at this interval.
 constexpr Duration kSyncInterval = 100ms;
-// Per sync.
+// Per interval.
 constexpr double kBackupProbability = 0.1;
 
 }  // namespace
@@ -28,29 +29,29 @@ void JournalSyncer::schedule_periodic_sync() {
   environment_.scheduler.schedule_task(kSyncInterval, [this] {
     if (!process_.is_alive) return;
     start_sync();
+    if (environment_.disk_random.draw_event(kBackupProbability)) files_.take_backup();
     schedule_periodic_sync();
   });
 }
 
 void JournalSyncer::start_sync() {
   if (!process_.is_running() || std::exchange(is_syncing_, true)) return;
-  environment_.scheduler.schedule_task(environment_.draw_sync_duration(files_), [this] { finish_sync(); });
+  const Sync sync{files_.journal.start_sync(), environment_.scheduler.get_time(),
+                  environment_.chosen_views[to_underlying(group_)].has_journal(voter_, files_.journal_id)};
+  environment_.scheduler.schedule_task(environment_.draw_sync_duration(files_), [this, sync] { finish_sync(sync); });
 }
 
-void JournalSyncer::finish_sync() {
+void JournalSyncer::finish_sync(const Sync& sync) {
   is_syncing_ = false;
   if (!process_.is_alive) return;
   replication::MemoryJournalStorage& storage = files_.journal;
   storage.sync_error = files_.vote.is_full ? "No space left on device" : "";
-  storage.sync_disk_copy();
-  storage.is_sync_requested = false;
-  const bool is_listed = environment_.chosen_views[to_underlying(group_)].has_journal(voter_, files_.journal_id);
-  if (is_listed && files_.has_runtime_file() && storage.get_synced_version() > 0 &&
-      storage.get_synced_version() == journal_.get_written_version()) {
-    files_.durable_time = environment_.scheduler.get_time();
+  storage.finish_sync(sync.publication);
+  if (sync.is_listed && sync.publication && storage.get_synced_version().number == sync.publication->version.number) {
+    files_.durable_time = sync.start_time;
     files_.is_disk_copy_intact = true;
   }
-  if (environment_.disk_random.draw_event(kBackupProbability)) files_.take_backup();
+  if (storage.is_sync_requested && storage.sync_error.empty()) start_sync();
   owner_.wake_thread();
 }
 

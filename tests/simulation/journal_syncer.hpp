@@ -18,9 +18,16 @@ class JournalSyncer {
   void observe_journal();
 
  private:
+  struct Sync {
+    std::optional<replication::MemoryJournalStorage::Publication> publication;
+    TimePoint start_time;
+    // The journal had every committed entry at that time.
+    bool is_listed = false;
+  };
+
   void schedule_periodic_sync();
   void start_sync();
-  void finish_sync();
+  void finish_sync(const Sync& sync);
 
   Environment& environment_;
   Thread& owner_;

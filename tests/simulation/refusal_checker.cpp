@@ -31,9 +31,10 @@ RefusalChecker::RefusalChecker(Cluster& cluster) : cluster_(cluster), groups_(to
 
 void RefusalChecker::check_refusal(std::size_t group, const control::Response& response, TimePoint request_time) const {
   const Group& state = groups_[group];
-  const bool is_explained = find_outage(response.message) == Outage::engines
-                                ? state.engine_outage_time >= request_time - kSampleInterval
-                                : state.voter_fault_time >= request_time;
+  const std::optional<Outage> outage = find_outage(response.message);
+  const bool is_explained = outage == Outage::engines ? state.engine_outage_time >= request_time - kSampleInterval
+                            : outage == Outage::disks ? state.disk_outage_time >= request_time - kRejoinTime
+                                                      : state.voter_fault_time >= request_time;
   check_promise(is_explained, "liveness: no fault explains the refusal: {}", response.message);
 }
 
@@ -66,6 +67,12 @@ void RefusalChecker::update_group(std::size_t group) {
   for (const HostIndex host : topology_.list_voter_hosts(group)) {
     state.voter_fault_time = std::max(state.voter_fault_time, times[host]);
   }
+  const auto can_sync = [&](failover::VoterMember voter) {
+    const HostIndex host = topology_.get_voter_host(group, voter.id);
+    const failover::SimulatedDisk& disk = cluster_.environment.voter_files[host][static_cast<GroupId>(group)].vote;
+    return times[host] < now && !disk.is_full && disk.sync_delay == 0s;
+  };
+  if (!cluster_.environment.chosen_views[group].voters.has_quorum(can_sync)) state.disk_outage_time = now;
   // An active inherits which engines are down from its predecessors.
   const auto get_fault_time = [&](HostIndex engine) { return times[engine]; };
   state.pool_fault_time =

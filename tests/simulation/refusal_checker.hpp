@@ -23,6 +23,8 @@ class RefusalChecker {
     TimePoint pool_fault_time = TimePoint::min();
     // When a voter last had a fault toward the active.
     TimePoint voter_fault_time = TimePoint::min();
+    // When the voters without a fault and with a working disk were last no quorum.
+    TimePoint disk_outage_time = TimePoint::min();
   };
 
   void sample_faults();

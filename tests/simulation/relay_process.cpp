@@ -206,7 +206,7 @@ void RelayProcess::post_assignment(failover::Assignment assignment) {
   const failover::Assignment previous = std::exchange(assignment_, assignment);
   const bool was_active = previous.role == failover::Role::active && previous.epoch == assignment.epoch;
   if (assignment.role == failover::Role::active) environment_.record_active(group_, assignment.epoch, member_);
-  if (assignment.role == failover::Role::active && !was_active && assignment.may_lack_changes) {
+  if (assignment.role == failover::Role::active && !was_active && assignment.may_lack_commits) {
     environment_.record_chosen_view(group_, coordinator_.get_view().value());
     environment_.handle_incomplete_start(group_, assignment.epoch);
   }

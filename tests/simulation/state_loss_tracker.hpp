@@ -9,8 +9,8 @@ namespace pomona::simulation {
 
 class Cluster;
 
-// Decides from the voters' files which changes a group may have lost: none while one listed journal is intact, and
-// otherwise those that no listed voter has synced to its disk.
+// Decides from the voters' files which changes a group may have lost: none while one listed journal or the disks of a
+// quorum are intact, and otherwise those that no listed voter still has on its disk.
 class StateLossTracker {
  public:
   explicit StateLossTracker(Cluster& cluster);
@@ -18,19 +18,19 @@ class StateLossTracker {
   void record_view(std::size_t group);
   // Call it after each fault that changes a stopped voter's files.
   void record_file_changes();
-  // The active of `epoch` says that its log may lack changes. Tells the checker and the border which ones it may lack.
+  // The active of `epoch` says that its log may lack commits. Tells the checker and the border which ones it may lack.
   void record_incomplete_start(std::size_t group, Epoch epoch);
 
  private:
   struct Group {
-    // Of the last view that had any.
+    // Of the last view that had journals.
     std::map<failover::VoterId, failover::JournalId> journals;
-    // Since when every view has had one voter, which acknowledges only what it has synced.
-    std::optional<TimePoint> single_voter_time;
+    failover::VoterSets voters;
   };
 
   VoterFiles& get_files(std::size_t group, failover::VoterId voter) const;
   bool has_listed_journal(std::size_t group) const;
+  bool has_intact_quorum(std::size_t group) const;
 
   Cluster& cluster_;
   std::vector<Group> groups_;

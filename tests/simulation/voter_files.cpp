@@ -42,6 +42,9 @@ void VoterFiles::lose_power(RandomStream& random) {
     copy += file.substr(synced_size, get_written_size(file) - synced_size);
     if (random.draw_event(0.7)) damage_bytes(copy, synced_size, copy.size(), random);
   }
+  if (replication::decode_journal_preamble(copy) == synced_size && is_disk_copy_intact && random.draw_event(0.5)) {
+    copy.replace(0, kJournalPreambleSize, replication::encode_journal_preamble(journal.previous_synced_size));
+  }
   journal.lose_power();
   journal.is_current_file_foreign = false;
   journal_id = {};

@@ -35,8 +35,8 @@ class VoterFiles {
   failover::JournalId journal_id{};
   // The disk copy has every entry that was committed before this time.
   TimePoint durable_time = TimePoint::min();
-  // No fault has changed the disk copy since its last sync.
-  bool is_disk_copy_intact = false;
+  // No fault has changed the disk copy since a sync of a listed journal.
+  bool is_disk_copy_intact = true;
   // The disk has been erased or restored since a view last named its vote and its journal.
   bool is_disk_replaced = false;
 

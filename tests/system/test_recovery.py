@@ -17,8 +17,6 @@ from scenario import run_scenario
 SCENARIO_PATHS = sorted(path for path in (Path(__file__).parents[2] / "scenarios/faults").glob("*.toml")
                         if path.stem != "pauses_with_port_reuse")
 
-# The sync interval of 100 ms, and time for one sync on a busy machine.
-MAX_LOST_DURATION_S = 0.3
 TARGET_TYPES = {"relays": "relay", "witnesses": "witness", "engines": "engine"}
 
 # The identifier, the virtual endpoint and the SSRC.
@@ -88,14 +86,11 @@ def test_acknowledged_changes_survive_in_the_witnesses(start_cluster: Callable[.
 def test_calls_return_from_disk_after_every_host_has_lost_power(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     create_call(cluster, 0)
-    expected_calls = [create_call(cluster, index) for index in range(1, 4)]
     cluster.call_api("DELETE", "/v1/calls/0")
-    time.sleep(MAX_LOST_DURATION_S)
-    recent_calls = [create_call(cluster, index) for index in range(4, 12)]
+    expected_calls = [create_call(cluster, index) for index in range(1, 12)]
     restart_nodes(cluster, ["relays", "witnesses", "engines"], "--reboot")
 
-    calls = list_calls(cluster)
-    assert len(calls) >= len(expected_calls) and calls == (expected_calls + recent_calls)[:len(calls)]
+    assert list_calls(cluster) == sorted(expected_calls)
     wait_until(lambda: all(call["engine"] for call in cluster.call_api("GET", "/v1/calls")["calls"]),
                "every call has an engine")
     create_call(cluster, 12)

@@ -303,23 +303,16 @@ TEST_F(DigitCheck, ExcusesOnlyDigitsThatOverlapTheOutage) {
   EXPECT_GT(count_violations().dtmf_violations, 0U);
 }
 
-TEST_F(DigitCheck, OutageOfAScaledStreamLastsOneIntervalLongerAfterEveryRelayHasRebooted) {
+TEST_F(DigitCheck, RebootOfEveryRelayDoesNotProlongTheOutageOfAScaledStream) {
   start_call();
   for (int count = 0; count < 20; ++count) start_call({.interval_us = 400'000, .dtmf_per_minute = 120});
-  const auto drop_digits_after_reboot = [&](Duration duration) {
-    advance_time(1s);
-    apply_fault(FaultAction::restart, get_relay(), 1s);
-    log.faults.back().fault.reboot = true;
-    advance_time(100ms, drop_packet);
-    advance_time(duration, [](FakePacket& packet) { packet.is_dropped = packet.is_to_border && packet.is_digit(); });
-    advance_time(2s);
-    return count_violations().dtmf_violations;
-  };
-  EXPECT_EQ(drop_digits_after_reboot(400ms), 0U);
-  const std::uint64_t violation_count = drop_digits_after_reboot(800ms);
-  EXPECT_GT(violation_count, 0U);
-  log.faults.front().fault.reboot = log.faults.back().fault.reboot = false;
-  EXPECT_GT(count_violations().dtmf_violations, violation_count);
+  advance_time(1s);
+  apply_fault(FaultAction::restart, get_relay(), 1s);
+  log.faults.back().fault.reboot = true;
+  advance_time(100ms, drop_packet);
+  advance_time(400ms, [](FakePacket& packet) { packet.is_dropped = packet.is_to_border && packet.is_digit(); });
+  advance_time(2s);
+  EXPECT_GT(count_violations().dtmf_violations, 0U);
 }
 
 // The fake relay forwards everything as it comes, so only the streams toward the engine must be free of violations.

@@ -46,7 +46,7 @@ class JournalFilesTest : public testing::Test {
     return voter->list_values();
   }
 
-  bool is_synced() const { return files->get_synced_version() == voter->journal.get_log_version(); }
+  bool is_synced() const { return files->get_synced_version().number == voter->journal.get_log_version(); }
 
   // Returns the values that a power loss would leave now.
   std::vector<std::string> load_disk_copy() const {
@@ -101,26 +101,38 @@ TEST_F(JournalFilesTest, WithoutDirectoriesTheJournalEndsWithTheProcess) {
   EXPECT_THAT(restart_process(), IsEmpty());
 }
 
-TEST_F(JournalFilesTest, DiskCopyFollowsWithoutARequest) {
+TEST_F(JournalFilesTest, DiskCopyFollowsEachEntry) {
   restart_process();
   voter->append_value("a");
   ASSERT_TRUE(wait_until([&] { return is_synced(); }));
   EXPECT_THAT(load_disk_copy(), ElementsAre("a"));
 }
 
-TEST_F(JournalFilesTest, RequestedSyncCoversTheLogAtEachStepOfACompaction) {
+TEST_F(JournalFilesTest, ReportedSyncCoversTheLogAtEachStepOfACompaction) {
   restart_process();
   for (int index = 0; index < 1000; ++index) voter->append_value(std::to_string(index));
   while (get_status().compaction_count < 2) {
     voter->commit_log();
     voter->run_compaction_step();
     voter->append_value("value");
-    files->request_sync();
-    ASSERT_TRUE(sync_semaphore.try_acquire_for(20s));
-    ASSERT_TRUE(is_synced());
+    while (!is_synced()) ASSERT_TRUE(sync_semaphore.try_acquire_for(20s));
+    ASSERT_EQ(files->get_synced_version().last_entry, voter->state.log.get_term_ends().back());
     ASSERT_EQ(load_disk_copy(), voter->list_values());
   }
   EXPECT_EQ(file_size(state.get_path() / kCopyName), get_status().file_size);
+}
+
+TEST_F(JournalFilesTest, LoadTellsATornEndOfTheDiskCopyFromALostOne) {
+  const std::filesystem::path path = state.get_path() / kCopyName;
+  for (const int size_change : {0, 10, -10}) {
+    restart_process();
+    voter->append_value("a");
+    stop_process();
+    std::filesystem::remove(runtime.get_path() / kFileName);
+    resize_file(path, file_size(path) + size_change);
+    restart_process();
+    EXPECT_EQ(get_status().has_loaded_synced_records, size_change >= 0) << size_change;
+  }
 }
 
 TEST_F(JournalFilesTest, RestoredRuntimeFilesAreNotTakenForTheJournal) {

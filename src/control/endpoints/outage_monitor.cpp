@@ -3,12 +3,6 @@
 #include "control/endpoints/claim_service.hpp"
 
 namespace pomona::control {
-namespace {
-
-// While there are calls, the log gets an entry at least this often. So its last entry shows when an outage began.
-constexpr GroupTime kMaxEntryInterval = 1s;
-
-}  // namespace
 
 void OutageMonitor::begin_epoch(bool has_lost_changes, FeatureLevel feature_level) {
   const rules::Revision first_revision = state_.get_table().get_revision();

@@ -8,6 +8,11 @@ namespace pomona::control {
 // the SBC may have given their endpoints to other calls (docs/recovery.md).
 class OutageMonitor {
  public:
+  // While there are calls, the log gets an entry at least this often. So its last entry shows when an outage began.
+  static constexpr GroupTime kMaxEntryInterval = 100ms;
+  // How long the group may have sent media after the last entry that a power loss leaves: that interval, and a sync.
+  static constexpr GroupTime kMaxUnloggedTime = kMaxEntryInterval + 100ms;
+
   OutageMonitor(const Config& config, ReplicatedTable& state) : config_(config), state_(state) {}
 
   // Call it once, before finish_round. With `has_lost_changes`, every leg waits.

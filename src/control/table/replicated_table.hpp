@@ -44,8 +44,9 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   void put_engine(const proto::EngineRecord& record);
   // Gives the table a new revision, which is at least `minimum`.
   void advance_revision(rules::Revision minimum = 0);
-  // Advances the group clock, if necessary, so that no entry has an earlier time than its predecessor.
-  void continue_group_time();
+  // Advances the group clock, if necessary, so that no entry has an earlier time than its predecessor. Streams may
+  // have been sent for `unlogged_time` after the last entry.
+  void continue_group_time(GroupTime unlogged_time);
 
   std::size_t get_command_count() const { return command_count_; }
   // Returns the log entry for the commands executed since the previous call. It is never empty.

@@ -30,6 +30,8 @@ struct PendingResponse {
   bool waits_for_drain = false;
   // The endpoints whose drains it waits for, beyond the drain interval. Without a value, it waits for all.
   std::optional<std::vector<Endpoint>> drain_endpoints;
+  // False if it acknowledges nothing, and has to be available while the disks are not.
+  bool waits_for_sync = true;
   bool includes_statistics = false;
   // The call that the response describes, if there is one.
   std::optional<rules::CallKey> call_key;
