@@ -400,6 +400,9 @@ components:
         request_order: {type: integer}
         age_ms: {type: integer}
         engine_error: {type: string, description: Present while the call has no audio because its engine refuses it.}
+        recording_incomplete:
+          type: boolean
+          description: Present if an engine could not write some packets, or if the call has more files than `recordings` can list.
         recordings:
           type: array
           description: The files of a call that is or was recorded, oldest first. Each is on the host of its engine.
@@ -511,6 +514,7 @@ components:
             additionalProperties: false
             properties: {engine: {type: string}, end_time: {type: string, format: date-time}, failed: {type: boolean}}
         metadata: {type: string}
+        recording_incomplete: {$ref: "#/components/schemas/Call/properties/recording_incomplete"}
         recordings: {$ref: "#/components/schemas/Call/properties/recordings"}
         legs:
           type: array

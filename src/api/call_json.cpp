@@ -294,9 +294,12 @@ json::object format_call(const control::CallRecord& record) {
   object["age_ms"] = record.age / 1ms;
   if (record.engine_error) object["engine_error"] = *record.engine_error;
   if (is_recording_on(call) || !record.recordings.empty()) {
-    json::array& parts = object["recordings"].emplace_array();
-    for (const auto& [engine_name, path] : record.recordings)
-      parts.push_back({{"engine", engine_name}, {"path", path}});
+    json::array parts;
+    for (const auto& [engine_name, path] : record.recordings) {
+      if (!path.empty()) parts.push_back({{"engine", engine_name}, {"path", path}});
+    }
+    if (parts.size() < record.recordings.size()) object["recording_incomplete"] = true;
+    object["recordings"] = std::move(parts);
   }
   return object;
 }

@@ -22,15 +22,13 @@ json::value fetch_records(std::string_view id, ApiClient client) {
 
 bool is_from_active(const json::value& record) { return record.at("role") == "active"; }
 
-// Every relay that was running has a record of a call, and that of the active has the exact totals. So the others are
-// asked only if the relay of `client` lacks that one.
+// Asks every relay, because each lacks the calls that ended while it was down, and those may have reused `id`.
 std::vector<Answer> collect_records(ApiClient client, std::string_view id) {
   const json::value status = client.send_request("GET", "/v1/status");
   std::vector<Answer> answers(1);
   answers[0].source = status.at("name");
   try {
-    const json::array& records = (*answers[0].result = fetch_records(id, client)).as_array();
-    if (!records.empty() && std::ranges::all_of(records, is_from_active)) return answers;
+    *answers[0].result = fetch_records(id, client);
   } catch (const std::runtime_error& error) {
     answers[0].result = make_error("{}", error.what());
   }
@@ -103,13 +101,17 @@ json::value find_call(const ClientOptions& options, std::string_view id) {
   }
   json::array records;
   for (auto& [key, record] : records_by_key) records.push_back(std::move(record));
-  std::ranges::sort(records, std::greater(),
-                    [](const json::value& record) { return std::string_view(record.at("end_time").as_string()); });
+  std::ranges::sort(records, std::greater(), [](const json::value& record) {
+    return std::pair<std::string_view, std::string_view>(record.at("end_time").as_string(),
+                                                         record.at("start_time").as_string());
+  });
   json::object newest = std::move(records.front().as_object());
   records.erase(records.begin());
   if (!records.empty()) newest["earlier_records"] = std::move(records);
-  if (!failures.empty())
-    newest["warning"] = "a later call may be in progress;" + absl::StrReplaceAll(failures, {{"\n ", ""}});
+  if (!failures.empty() || !errors.empty()) {
+    newest["warning"] = fmt::format("a later call may {};{}", failures.empty() ? "have ended" : "be in progress",
+                                    absl::StrReplaceAll(failures + errors, {{"\n ", ""}}));
+  }
   return newest;
 }
 

@@ -1,5 +1,7 @@
 #include "ctl/recording_export.hpp"
 
+#include <absl/time/clock.h>
+
 #include <boost/json/serialize.hpp>
 #include <optional>
 #include <thread>
@@ -36,10 +38,29 @@ std::optional<fs::path> find_part(const json::value& part, const ExportOptions& 
   return found != candidates.end() ? std::optional(fs::absolute(*found)) : std::nullopt;
 }
 
+// Returns nothing for a call in progress.
+std::optional<absl::Time> find_end_time(const json::value& call) {
+  const json::value* text = call.as_object().if_contains("end_time");
+  absl::Time time;
+  if (text == nullptr || !absl::ParseTime(absl::RFC3339_full, text->as_string().c_str(), &time, nullptr))
+    return std::nullopt;
+  return time;
+}
+
 }  // namespace
 
 void export_recording(const json::value& call, const ExportOptions& options) {
   const json::array parts = get_optional_array(call, "recordings");
+  if (const json::value* warning = call.as_object().if_contains("warning"))
+    fmt::print(stderr, "warning: {}\n", std::string_view(warning->as_string()));
+  if (call.as_object().contains("recording_incomplete")) {
+    constexpr std::string_view kProblem =
+        "an engine could not write some packets, or the call has more parts than it can list";
+    if (!options.allows_missing_audio)
+      throw std::runtime_error(
+          fmt::format("audio would be missing; pass --allow-missing to export the rest: {}", kProblem));
+    fmt::print(stderr, "missing: {}\n", kProblem);
+  }
   if (parts.empty()) throw std::runtime_error(fmt::format("call {} has no recording", json::serialize(call.at("id"))));
   std::vector<fs::path> paths;
   std::string missing_parts;
@@ -59,7 +80,8 @@ void export_recording(const json::value& call, const ExportOptions& options) {
   const auto is_recent = [](const fs::path& path) {
     return fs::last_write_time(path) + kWriteDelay > fs::file_time_type::clock::now();
   };
-  if (std::ranges::any_of(paths, is_recent) || !call.as_object().contains("end_time"))
+  const std::optional<absl::Time> end_time = find_end_time(call);
+  if (std::ranges::any_of(paths, is_recent) || !end_time || *end_time + absl::FromChrono(kWriteDelay) > absl::Now())
     std::this_thread::sleep_for(kWriteDelay);
 
   // With "=", a client's text cannot be taken for an option.
@@ -72,6 +94,7 @@ void export_recording(const json::value& call, const ExportOptions& options) {
     if (metadata != nullptr && *metadata != "")
       arguments.push_back(fmt::format("--comment={}", std::string_view(metadata->as_string())));
   }
+  if (end_time) arguments.push_back(fmt::format("--end-time-ms={}", absl::ToUnixMillis(*end_time)));
   if (options.allows_missing_audio) arguments.emplace_back("--allow-missing");
   arguments.push_back(fs::absolute(options.output_path));
   arguments.insert(arguments.end(), paths.begin(), paths.end());

@@ -146,7 +146,9 @@ std::string format_streams(const json::value& call) {
 
 std::string format_recordings(const json::value& call) {
   const json::value* parts = call.as_object().if_contains("recordings");
-  return parts == nullptr ? "" : '\n' + format_list(*parts, {{"ENGINE", "/engine"}, {"RECORDING", "/path"}});
+  if (parts == nullptr) return "";
+  return '\n' + format_list(*parts, {{"ENGINE", "/engine"}, {"RECORDING", "/path"}}) +
+         (call.as_object().contains("recording_incomplete") ? "These files lack a part of the recording.\n" : "");
 }
 
 std::string format_record(const json::value& record) {

@@ -58,10 +58,11 @@ struct PlaybackProgress {
 // The application's answer to a SessionDescription, and to all earlier versions of it.
 struct SessionResult {
   SessionAddress address;
+  // No description has 0, so such a result only lists `recording_paths`.
   std::uint64_t version = 0;
   // Why the session cannot be served. The client sees it.
   std::optional<std::string> error;
-  // Every file that the session has recorded to on this engine, oldest first.
+  // Every file that the session has recorded to on this engine, oldest first. An empty one stands for lost packets.
   std::vector<std::string> recording_paths;
   // When the prompt began to play, if that was later than SessionDescription::start_time.
   std::optional<TimePoint> prompt_start_time;

@@ -187,6 +187,7 @@ void Membership::handle_session_result(const SessionResult& result, Effects& eff
     proto::RecordingReport& report = recording_reports_[address.pin_token];
     report.set_pin_token(to_underlying(address.pin_token));
     report.set_first_leg_slot(to_underlying(address.leg_slots[0]));
+    report.set_call_key(session->second.call_key);
     report.mutable_paths()->Assign(result.recording_paths.begin(), result.recording_paths.end());
     if (active_relay_) *add_message(*active_relay_, effects).mutable_recording_report() = report;
   }

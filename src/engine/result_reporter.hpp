@@ -26,7 +26,13 @@ class ResultReporter {
   void add_recording(const std::string& path) {
     if (std::ranges::count(result_.recording_paths, path) != 0) return;
     result_.recording_paths.push_back(path);
-    is_due_ = true;
+    is_due_ = has_new_recording_ = true;
+  }
+
+  // Call it instead of report_status while the status is not known.
+  void report_recordings(MediaOutput& output) {
+    if (!std::exchange(has_new_recording_, false)) return;
+    output.report_result({.address = result_.address, .recording_paths = result_.recording_paths});
   }
 
   // Call it after each frame of a prompt, with the time of the prompt's first sample.
@@ -47,6 +53,7 @@ class ResultReporter {
     const bool has_changed = status.has_value() == result_.error.has_value();
     if (!std::exchange(is_due_, false) && !has_changed && (status || now < report_time_ + kErrorInterval)) return;
     report_time_ = now;
+    has_new_recording_ = false;
     result_.error = status ? std::nullopt : std::optional(status.error());
     output.report_result(result_);
   }
@@ -58,6 +65,7 @@ class ResultReporter {
   // The default tone has no position to preserve.
   bool has_prompt_file_ = false;
   bool is_due_ = false;
+  bool has_new_recording_ = false;
 };
 
 }  // namespace pomona::engine

@@ -3,6 +3,7 @@
 #include "engine/daemon.hpp"
 #include "native/codecs.hpp"
 #include "native/media_engine.hpp"
+#include "port/descriptor.hpp"
 #include "port/host_addresses.hpp"
 #include "recording/wav_export.hpp"
 
@@ -10,6 +11,8 @@ namespace pomona::native {
 namespace {
 
 void run_engine(const Config& config, const std::string& config_path) {
+  // Each prompt that is being decoded takes a descriptor.
+  port::reserve_descriptor_table();
   const net::LoggingScope logging(config.log_level);
   net::EventLoop loop;
   engine::Daemon daemon(loop);
@@ -26,6 +29,7 @@ CLI::App* add_export_command(CLI::App& app, recording::ExportRequest& request) {
       ->capture_default_str();
   command->add_option("--title", request.title, "Stored in the file");
   command->add_option("--comment", request.comment, "Stored in the file");
+  command->add_option("--end-time-ms", request.end_time_ms, "The Unix time at which the call ended, if it has");
   command->add_flag("--allow-missing", request.allows_missing_audio,
                     "Leave silence for a part or codec that cannot be read");
   command->add_option("file", request.output_path, "The WAV file to write")->required();

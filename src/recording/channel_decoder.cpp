@@ -1,6 +1,68 @@
 #include "recording/channel_decoder.hpp"
 
 namespace pomona::recording {
+namespace {
+
+// Covers a backlog of 30 s, which starts an anchor for each kMaxDeviation.
+constexpr std::size_t kMaxCandidateCount = 64;
+
+std::int64_t count_ticks(const AudioPacket& from, const AudioPacket& to) {
+  return static_cast<std::int32_t>(to.rtp.header.timestamp - from.rtp.header.timestamp);
+}
+
+bool has_same_source(const AudioPacket& left, const AudioPacket& right) {
+  return left.rtp.header.ssrc == right.rtp.header.ssrc && left.codec->clock_rate() == right.codec->clock_rate();
+}
+
+bool is_copy(const AudioPacket& left, const AudioPacket& right) {
+  return count_ticks(left, right) == 0 && std::ranges::equal(left.rtp.payload, right.rtp.payload);
+}
+
+// A reordered packet's sequence number would be behind too.
+bool steps_back(const AudioPacket& previous, const AudioPacket& packet) {
+  return has_same_source(previous, packet) && count_ticks(previous, packet) <= 0 && !is_copy(previous, packet) &&
+         static_cast<std::int16_t>(packet.rtp.header.sequence_number - previous.rtp.header.sequence_number) > 0;
+}
+
+std::chrono::microseconds measure_deviation(const AudioPacket& anchor, const AudioPacket& packet) {
+  if (!has_same_source(anchor, packet)) return std::chrono::microseconds::max();
+  return abs(anchor.arrival_time + count_ticks(anchor, packet) * 1'000'000us / anchor.codec->clock_rate() -
+             packet.arrival_time);
+}
+
+// Returns, for each packet, the one from whose arrival time its timestamp counts.
+//
+// A late packet may show that the timestamps have paused, or that an engine or the network has stalled. It was a stall
+// if a later packet agrees with the earlier anchor again.
+std::vector<const AudioPacket*> select_anchors(const std::vector<AudioPacket>& packets) {
+  std::vector<const AudioPacket*> anchors;
+  // The latest packet of each recent anchor, by its index, in ascending order.
+  std::vector<std::size_t> candidates;
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    const AudioPacket& packet = packets[index];
+    if (index > 0 && steps_back(packets[index - 1], packet)) candidates.clear();
+    const auto get_deviation = [&](std::size_t candidate) { return measure_deviation(*anchors[candidate], packet); };
+    const auto closest = std::ranges::min_element(candidates, {}, get_deviation);
+    if (closest == candidates.end() ||
+        get_deviation(*closest) > std::chrono::floor<std::chrono::microseconds>(ChannelDecoder::kMaxDeviation)) {
+      if (candidates.size() == kMaxCandidateCount) candidates.erase(candidates.begin());
+      anchors.push_back(&packet);
+    } else {
+      anchors.push_back(anchors[*closest]);
+      for (std::size_t late_index = *closest + 1; late_index < index; ++late_index) {
+        const AudioPacket& late = packets[late_index];
+        if (has_same_source(late, packet) && count_ticks(packets[*closest], late) >= 0 &&
+            count_ticks(late, packet) >= 0)
+          anchors[late_index] = anchors.back();
+      }
+      candidates.erase(closest, candidates.end());
+    }
+    candidates.push_back(index);
+  }
+  return anchors;
+}
+
+}  // namespace
 
 codec::CodecResult create_decoder(const codec::CodecTable& codecs, const proto::Codec& codec, int sample_rate) {
   const codec::CodecType* type = find_codec_type(codecs, codec);
@@ -11,25 +73,20 @@ codec::CodecResult create_decoder(const codec::CodecTable& codecs, const proto::
 ChannelDecoder::ChannelDecoder(const std::vector<AudioPacket>& packets, const codec::CodecTable& codecs,
                                int sample_rate, std::chrono::microseconds start_time)
     : codecs_(codecs), sample_rate_(sample_rate) {
-  const AudioPacket* first = nullptr;
-  std::size_t run_index = 0;
+  const std::vector<const AudioPacket*> anchors = select_anchors(packets);
   packets_.reserve(packets.size());
-  for (const AudioPacket& packet : packets) {
-    const std::int64_t clock_rate = packet.codec->clock_rate();
-    const auto count_ticks = [&]() -> std::int64_t {
-      return static_cast<std::int32_t>(packet.rtp.header.timestamp - first->rtp.header.timestamp);
-    };
-    if (first == nullptr || packet.rtp.header.ssrc != first->rtp.header.ssrc ||
-        clock_rate != first->codec->clock_rate() ||
-        abs(first->arrival_time + count_ticks() * 1'000'000us / clock_rate - packet.arrival_time) > kMaxDeviation) {
-      first = &packet;
-      ++run_index;
-    }
-    const std::int64_t first_index = (first->arrival_time - start_time) * sample_rate / 1s;
-    packets_.push_back({run_index, first_index + count_ticks() * sample_rate / clock_rate, &packet});
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    const AudioPacket& anchor = *anchors[index];
+    const std::int64_t sample_index = (anchor.arrival_time - start_time) * sample_rate / 1s +
+                                      count_ticks(anchor, packets[index]) * sample_rate / anchor.codec->clock_rate();
+    const bool continues_run = index > 0 && anchors[index - 1] == &anchor;
+    packets_.push_back(
+        {continues_run ? packets_.back().run : std::pair(sample_index, index), sample_index, &packets[index]});
   }
   std::ranges::stable_sort(packets_, {}, &PlacedPacket::get_order);
-  const auto duplicates = std::ranges::unique(packets_, {}, &PlacedPacket::get_order);
+  const auto duplicates = std::ranges::unique(packets_, [](const PlacedPacket& left, const PlacedPacket& right) {
+    return left.get_order() == right.get_order() && is_copy(*left.packet, *right.packet);
+  });
   packets_.erase(duplicates.begin(), duplicates.end());
 }
 

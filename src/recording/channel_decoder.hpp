@@ -26,12 +26,12 @@ class ChannelDecoder {
 
  private:
   struct PlacedPacket {
-    // Of the run of packets whose timestamps follow one clock.
-    std::size_t run_index = 0;
+    // The first sample and the index of the run of consecutive packets whose timestamps follow one clock.
+    std::pair<std::int64_t, std::size_t> run;
     std::int64_t sample_index = 0;
     const AudioPacket* packet = nullptr;
 
-    auto get_order() const { return std::pair(run_index, sample_index); }
+    auto get_order() const { return std::pair(run, sample_index); }
   };
 
   audio::Samples decode_packet(const AudioPacket& packet);

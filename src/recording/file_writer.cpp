@@ -5,6 +5,7 @@
 
 #include "audio/recording_space.hpp"
 #include "port/descriptor.hpp"
+#include "recording/pcap_format.hpp"
 
 namespace pomona::recording {
 namespace {
@@ -60,8 +61,12 @@ Result<> write_run(const std::filesystem::path& path, const WriteRun& run, int f
 
 void finish_ring(WriteRing& ring, const std::filesystem::path& directory) {
   const std::uint64_t end = ring.get_end();
-  for (const auto& [name, run] : collect_runs(ring, end)) {
+  const std::vector<std::uint8_t> end_record = make_end_record(std::chrono::system_clock::now());
+  // A fuller ring may have overflowed.
+  const bool has_all_packets = ring.get_size() <= ring.get_capacity() / 2;
+  for (auto& [name, run] : collect_runs(ring, end)) {
     const std::filesystem::path path = directory / std::filesystem::path(name).filename();
+    if (has_all_packets && path.extension() == ".pcap") run.pieces.emplace_back(end_record);
     if (const Result<> result = write_run(path, run, run.offset == 0 ? O_CREAT : 0)) {
       spdlog::debug("event=recording_finished path={:?}", path.string());
     } else {
@@ -71,9 +76,9 @@ void finish_ring(WriteRing& ring, const std::filesystem::path& directory) {
   ring.remove_writes(end);
 }
 
-FileWriter::FileWriter(std::filesystem::path directory, const std::filesystem::path& ring_path,
-                       std::size_t ring_capacity, std::vector<std::unique_ptr<WriteRing>> old_rings)
-    : directory_(std::move(directory)),
+FileWriter::FileWriter(SharedDisk& disk, const std::filesystem::path& ring_path, std::size_t ring_capacity,
+                       std::vector<std::unique_ptr<WriteRing>> old_rings)
+    : disk_(disk),
       ring_(ring_path, ring_capacity),
       thread_(std::bind_front(&FileWriter::run_thread, this), std::move(old_rings)) {}
 
@@ -128,7 +133,10 @@ void FileWriter::set_error(File& file, std::string reason) {
 
 void FileWriter::run_thread(const std::stop_token& stop_token, std::vector<std::unique_ptr<WriteRing>> old_rings) {
   pthread_setname_np(pthread_self(), "recorder");
-  for (; !old_rings.empty(); old_rings.pop_back()) finish_ring(*old_rings.back(), directory_);
+  for (; !old_rings.empty(); old_rings.pop_back()) {
+    finish_ring(*old_rings.back(), directory_);
+    disk_.request_sync();
+  }
   for (TimePoint write_time = Clock::now(); !stop_token.stop_requested();) {
     {
       std::unique_lock lock(mutex_);
@@ -139,9 +147,9 @@ void FileWriter::run_thread(const std::stop_token& stop_token, std::vector<std::
     create_requested_files();
     if (Clock::now() < write_time && !has_backlog()) continue;
     write_time = Clock::now() + kWriteInterval;
-    write_files();
+    write_files(/*is_last=*/false);
   }
-  write_files();
+  write_files(/*is_last=*/true);
 }
 
 void FileWriter::create_requested_files() {
@@ -151,7 +159,7 @@ void FileWriter::create_requested_files() {
     files.swap(requested_files_);
   }
   if (files.empty()) return;
-  const Result<> space_status = audio::check_recording_space(directory_, created_files_.size() + files.size());
+  const Result<> space_status = check_space(files.size());
   for (const std::shared_ptr<File>& file : files) {
     const Result<> result = space_status.and_then([&] {
       return write_run(directory_ / file->name_, {0, {file->header_}}, O_CREAT | O_EXCL);
@@ -164,7 +172,7 @@ void FileWriter::create_requested_files() {
   }
 }
 
-void FileWriter::write_files() {
+void FileWriter::write_files(bool is_last) {
   // A file that has been released by now has no write after `end`.
   std::vector<std::string> released_names;
   for (const auto& [name, file] : created_files_) {
@@ -176,8 +184,9 @@ void FileWriter::write_files() {
   for (const auto& [name, run] : collect_runs(ring_, end)) {
     create_requested_files();
     const auto entry = created_files_.find(name);
-    if (entry == created_files_.end()) continue;
+    if (entry == created_files_.end() || std::ranges::all_of(run.pieces, &Bytes::empty)) continue;
     const Result<> result = write_run(directory_ / name, run, 0);
+    disk_.request_sync();
     if (result) continue;
     if (const std::shared_ptr<File> file = created_files_.extract(entry).mapped().lock()) {
       const std::scoped_lock lock(mutex_);
@@ -186,11 +195,26 @@ void FileWriter::write_files() {
       spdlog::error("event=recording_unfinished file={:?} reason={:?}", name, result.error());
     }
   }
+  if (!is_last) list_open_files_in_ring();
   ring_.remove_writes(end);
   for (const std::string& name : released_names) created_files_.erase(name);
-  Result<> space_status = audio::check_recording_space(directory_, created_files_.size());
+  Result<> space_status = check_space(0);
   const std::scoped_lock lock(mutex_);
   space_status_ = std::move(space_status);
+}
+
+// By an empty write for each, so that finish_ring also ends the files that have no packet in the ring.
+void FileWriter::list_open_files_in_ring() {
+  for (const auto& [name, weak_file] : created_files_) {
+    const std::shared_ptr<File> file = weak_file.lock();
+    const std::scoped_lock lock(mutex_);
+    if (file && !file->error_) ring_.append_write(name, file->size_, 0, [](std::uint8_t* /*output*/) {});
+  }
+}
+
+Result<> FileWriter::check_space(std::size_t added_file_count) {
+  return audio::check_recording_space(
+      directory_, disk_.update_file_count(counted_file_count_, created_files_.size() + added_file_count));
 }
 
 }  // namespace pomona::recording

@@ -9,11 +9,13 @@
 #include "common/prefetch.hpp"
 #include "common/result.hpp"
 #include "common/time.hpp"
+#include "recording/shared_disk.hpp"
 #include "recording/write_ring.hpp"
 
 namespace pomona::recording {
 
-// Performs the writes of a ring that an earlier process has left, and empties it. Waits for the disk.
+// Performs the writes of a ring that an earlier process has left, adds the end record to each recording that was open,
+// and empties the ring. Waits for the disk.
 void finish_ring(WriteRing& ring, const std::filesystem::path& directory);
 
 // Appends to files without waiting for their disk: data enters a WriteRing, which a thread empties. All functions may
@@ -53,8 +55,8 @@ class FileWriter {
     std::optional<Result<>> result;
   };
 
-  // The thread first finishes `old_rings`. Throws std::system_error.
-  FileWriter(std::filesystem::path directory, const std::filesystem::path& ring_path, std::size_t ring_capacity,
+  // The thread first finishes `old_rings`. `disk` must outlive this object. Throws std::system_error.
+  FileWriter(SharedDisk& disk, const std::filesystem::path& ring_path, std::size_t ring_capacity,
              std::vector<std::unique_ptr<WriteRing>> old_rings);
 
   // `name` must be new. Data can be appended at once, and is written even if the result is released before that.
@@ -71,18 +73,23 @@ class FileWriter {
 
   void run_thread(const std::stop_token& stop_token, std::vector<std::unique_ptr<WriteRing>> old_rings);
   void create_requested_files();
-  void write_files();
+  void write_files(bool is_last);
+  void list_open_files_in_ring();
+  // `added_file_count` files are about to be created.
+  Result<> check_space(std::size_t added_file_count);
   bool has_backlog() const { return ring_.get_size() > ring_.get_capacity() / 4; }
   // Requires `mutex_`.
   static void set_error(File& file, std::string reason);
 
-  std::filesystem::path directory_;
+  SharedDisk& disk_;
+  const std::filesystem::path& directory_ = disk_.get_directory();
   WriteRing ring_;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::vector<std::shared_ptr<File>> requested_files_;
   Result<> space_status_;
-  // Only the thread uses it.
+  // Only the thread uses these.
+  std::size_t counted_file_count_ = 0;
   absl::flat_hash_map<std::string, std::weak_ptr<File>, NameHash, std::equal_to<>> created_files_;
   std::jthread thread_;
 };

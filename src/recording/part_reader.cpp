@@ -80,8 +80,8 @@ Streams read_rtpengine_metadata(std::string_view text) {
     if (line.starts_with("Label:")) formats = &common_formats;
     if (line.starts_with("SDP mode: ")) leg_index = line.ends_with("answer") ? 0 : 1;
     if (const auto port = read_port(line)) {
-      streams[*port].leg_index = leg_index;
-      formats = &streams[*port].formats;
+      // The agent's further offers come from either party.
+      formats = &streams.try_emplace(*port, Stream{leg_index}).first->second.formats;
     }
     read_format_line(line, *formats);
   }
@@ -98,32 +98,44 @@ Streams read_rtpengine_metadata(std::string_view text) {
 
 }  // namespace
 
-Result<> read_part(Bytes pcap, std::string_view rtpengine_metadata, LegPackets& packets) {
+Result<PartSummary> read_part(Bytes pcap, std::string_view rtpengine_metadata, LegPackets& packets) {
   // rtpengine writes the header with its first block of packets.
   if (!pcap.empty() && !to_string_view(pcap).starts_with(to_string_view(get_pcap_header()))) {
     return make_error("it is not a pcap file of raw IP packets");
   }
   Streams streams = read_rtpengine_metadata(rtpengine_metadata);
-  bool has_packets = false;
+  PartSummary summary;
+  bool has_end_record = false;
   visit_timed_packets(pcap, [&](std::chrono::microseconds time, Bytes bytes) {
     // rtpengine writes no checksums, and neither engine writes options.
     if (bytes.size() < packet::kIpv4HeaderSize) return;
     const auto udp =
         packet::parse_udp({packet::read_ipv4_header(bytes.data()), bytes.subspan(packet::kIpv4HeaderSize)});
     if (!udp) return;
-    has_packets = true;
-    if (udp->destination.port == kSapPort && rtpengine_metadata.empty())
+    const bool is_sap = udp->destination.port == kSapPort && rtpengine_metadata.empty();
+    has_end_record = is_sap && is_deletion(udp->payload);
+    if (has_end_record) return;
+    if (!summary.first_time) summary.first_time = time;
+    summary.last_time = time;
+    if (is_sap) {
+      summary.is_unfinished = trim_whitespace(to_string_view(udp->payload)).ends_with(kEndRecordAttribute);
       return read_announcement(to_string_view(udp->payload), streams);
+    }
     const auto stream = streams.find(udp->destination.port);
     const auto rtp = packet::parse_rtp(udp->payload);
     if (stream == streams.end() || !rtp || packet::is_rtcp(udp->payload)) return;
     const auto format = stream->second.formats.find(rtp->header.payload_type);
-    if (format == stream->second.formats.end() || has_name(*format->second, {kTelephoneEventName, "CN"})) return;
+    if (format == stream->second.formats.end() ||
+        has_name(*format->second, {kTelephoneEventName, "x-telephone-event", "CN"}))
+      return;
     packets[stream->second.leg_index].push_back({time, *rtp, format->second});
   });
-  if (has_packets && streams.empty())
+  if (summary.first_time && streams.empty())
     return make_error("it declares no formats, and rtpengine's metadata file is missing");
-  return {};
+  // pomona-engine starts each file with announcements.
+  if (!summary.first_time && rtpengine_metadata.empty()) summary.is_unfinished = true;
+  if (has_end_record) summary.is_unfinished = false;
+  return summary;
 }
 
 }  // namespace pomona::recording

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/identifiers.hpp"
@@ -24,8 +25,16 @@ struct AudioPacket {
 // By the leg that has sent them, in the order of arrival.
 using LegPackets = std::array<std::vector<AudioPacket>, kMaxLegCount>;
 
+struct PartSummary {
+  // The Unix times of its first and last record, apart from the end record.
+  std::optional<std::chrono::microseconds> first_time;
+  std::chrono::microseconds last_time{};
+  // Its engine is still writing it, or has not written all of it. rtpengine's and release 0.3.0's files do not tell.
+  bool is_unfinished = false;
+};
+
 // Appends to `packets` all of `pcap` but digits, comfort noise and undeclared payload types. `rtpengine_metadata` is
 // the content of that engine's metadata file, or empty. A truncated last packet is no error.
-Result<> read_part(Bytes pcap, std::string_view rtpengine_metadata, LegPackets& packets);
+Result<PartSummary> read_part(Bytes pcap, std::string_view rtpengine_metadata, LegPackets& packets);
 
 }  // namespace pomona::recording

@@ -19,6 +19,9 @@ using packet::PcapRecordHeader;
 // An announcement omits the attributes beyond it, so that it stays a valid UDP datagram.
 constexpr std::size_t kMaxAnnouncementSize = 16 << 10;
 
+// Version 1 and the type "deletion", no authentication, a message identifier, a source address, and the o= line.
+constexpr auto kDeletion = std::string_view("\x24\0\0\0\0\0\0\0application/sdp\0o=- 0 0 IN IP4 0.0.0.0\r\n", 48);
+
 // A client's text must not add lines to the SDP.
 std::string_view cut_at_line_end(std::string_view text) { return text.substr(0, text.find_first_of("\r\n")); }
 
@@ -81,9 +84,17 @@ std::string make_announcement(const proto::Call& call, const proto::Leg& leg, En
   packet::store_big_endian(&header[4], destination.address);
   return fmt::format(
       "{0}application/sdp{1}v=0\r\no=- {2} 0 IN IP4 {3}\r\ns={4}\r\n{7}c=IN IP4 {3}\r\nt=0 0\r\n"
-      "m=audio {2} RTP/AVP{5}\r\n{6}",
+      "m=audio {2} RTP/AVP{5}\r\n{6}{8}\r\n",
       to_string_view(header), '\0', destination.port, to_string(destination.address), engine::encode_call_id(call.id()),
-      payload_types, attributes, metadata.empty() ? "" : fmt::format("i={}\r\n", metadata));
+      payload_types, attributes, metadata.empty() ? "" : fmt::format("i={}\r\n", metadata), kEndRecordAttribute);
 }
+
+std::vector<std::uint8_t> make_end_record(std::chrono::system_clock::time_point time) {
+  std::vector<std::uint8_t> record(get_record_size(kDeletion.size()));
+  write_record(record.data(), time, {{}, kSapPort}, {{}, kSapPort}, to_bytes(kDeletion));
+  return record;
+}
+
+bool is_deletion(Bytes sap_packet) { return to_string_view(sap_packet) == kDeletion; }
 
 }  // namespace pomona::recording

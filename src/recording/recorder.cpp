@@ -35,13 +35,18 @@ void finish_recordings(const RecorderConfig& config) {
   for (const auto& ring : open_old_rings(config.runtime_directory)) finish_ring(*ring, config.directory);
 }
 
-Recorder::Recorder(const RecorderConfig& config) : directory_lock_(lock_directory(config.runtime_directory)) {
+Recorder::Recorder(const RecorderConfig& config)
+    : directory_lock_(lock_directory(config.runtime_directory)), disk_(absolute(config.directory)) {
   create_directories(config.directory);
   std::vector<std::unique_ptr<WriteRing>> old_rings = open_old_rings(config.runtime_directory);
+  if (space(config.runtime_directory).available <
+      config.writer_count * WriteRing::get_file_size(config.ring_capacity)) {
+    for (const auto& ring : std::exchange(old_rings, {})) finish_ring(*ring, config.directory);
+    disk_.request_sync();
+  }
   while (writers_.size() < config.writer_count) {
     writers_.emplace_back(
-        absolute(config.directory),
-        config.runtime_directory / fmt::format("{:016x}{}", generate_random_integer(), kRingExtension),
+        disk_, config.runtime_directory / fmt::format("{:016x}{}", generate_random_integer(), kRingExtension),
         config.ring_capacity, std::exchange(old_rings, {}));
   }
 }

@@ -22,8 +22,8 @@ std::vector<std::unique_ptr<WriteRing>> open_old_rings(const std::filesystem::pa
 // Writes what a killed process has left in its rings, and waits for the disk. Throws std::runtime_error.
 void finish_recordings(const RecorderConfig& config);
 
-// The writers of an engine, one per media thread. It first finishes the recordings of its predecessor, in the
-// background.
+// The writers of an engine, one per media thread. It first finishes the recordings of its predecessor: in the
+// background, unless their rings take the space of the new ones.
 class Recorder {
  public:
   // Creates both directories. Throws std::runtime_error, also if a running process has `config.runtime_directory`.
@@ -33,6 +33,7 @@ class Recorder {
 
  private:
   port::Descriptor directory_lock_;
+  SharedDisk disk_;
   std::deque<FileWriter> writers_;
 };
 

@@ -17,7 +17,14 @@ Recording::Recording(FileWriter& writer, Ipv4Address local_address, const engine
   start_file(now);
 }
 
-void Recording::set_call(const proto::Call& call) {
+Recording::~Recording() {
+  const std::vector<std::uint8_t> record = make_end_record(std::chrono::system_clock::now());
+  writer_.append_bytes(*file_, record.size(), [&](std::uint8_t* output) { std::ranges::copy(record, output); });
+}
+
+void Recording::set_description(const engine::SessionDescription& description) {
+  const proto::Call& call = description.call;
+  is_tentative_ &= description.is_tentative;
   for (int index = 0; index < call.legs_size(); ++index) {
     Leg& leg = legs_[index];
     leg.remote = to_endpoint(call.legs(index).remote());
@@ -27,6 +34,7 @@ void Recording::set_call(const proto::Call& call) {
 }
 
 void Recording::append_packet(const packet::TunnelPacket& tunnel) {
+  has_packets_ = true;
   const int port_offset = tunnel.header.type == packet::TunnelType::rtcp ? 1 : 0;
   const Endpoint remote = legs_[tunnel.header.leg_index].remote;
   append_record({remote.address, static_cast<std::uint16_t>(remote.port + port_offset)},
@@ -36,7 +44,12 @@ void Recording::append_packet(const packet::TunnelPacket& tunnel) {
 Recording::Status Recording::poll_status(TimePoint now) {
   FileWriter::FileStatus file_status = writer_.get_status(*file_, now);
   if (file_status.result) result_ = std::move(file_status.result);
-  Status status{file_status.is_created ? (writer_.get_directory() / file_->get_name()).string() : "", result_};
+  if (result_ && *result_) is_tentative_ = false;
+  const bool has_promised_packets = has_packets_ && !is_tentative_;
+  has_lost_packets_ |= has_promised_packets && file_status.has_failed;
+  // A stalled disk may create the file only after the session. The retries on a full disk would fill the call's list.
+  const bool is_listed = file_status.is_created || (has_promised_packets && !has_lost_packets_);
+  Status status{is_listed ? (writer_.get_directory() / file_->get_name()).string() : "", has_lost_packets_, result_};
   if (file_status.has_failed && now >= retry_time_) start_file(now);
   return status;
 }
@@ -48,6 +61,7 @@ void Recording::start_file(TimePoint now) {
                                       fmt::gmtime(std::time_t{time / 1s}), time % 1s / 1us, to_underlying(pin_token_)),
                           get_pcap_header(), now);
   retry_time_ = now + kRetryInterval;
+  has_packets_ = false;
   for (const Leg& leg : legs_) {
     if (!leg.announcement.empty()) append_announcement(leg);
   }

@@ -11,8 +11,10 @@ class Recording {
   static constexpr Duration kRetryInterval = 1s;
 
   struct Status {
-    // Empty until the current file exists.
+    // Empty until the current file exists, or has a packet that waits for the disk.
     std::string path;
+    // A packet is in no file.
+    bool has_lost_packets = false;
     // Unset while the first file is being created.
     std::optional<Result<>> result;
   };
@@ -20,9 +22,12 @@ class Recording {
   // Packets are recorded as sent to `local_address`, and to a port that shows their leg.
   Recording(FileWriter& writer, Ipv4Address local_address, const engine::SessionDescription& description,
             TimePoint now);
+  Recording(const Recording&) = delete;
+  // Appends the end record.
+  ~Recording();
 
   // Must precede the first packet.
-  void set_call(const proto::Call& call);
+  void set_description(const engine::SessionDescription& description);
   // Once it returns, the packet outlasts the process, unless the recording has failed.
   void append_packet(const packet::TunnelPacket& tunnel);
   // Replaces a file that has failed, at most once per kRetryInterval.
@@ -45,6 +50,11 @@ class Recording {
 
   std::shared_ptr<FileWriter::File> file_;
   FileWriter& writer_;
+  // Of the current file.
+  bool has_packets_ = false;
+  bool has_lost_packets_ = false;
+  // No client has been told of the recording, and an error refuses it.
+  bool is_tentative_ = true;
   Ipv4Address local_address_;
   std::array<Leg, kMaxLegCount> legs_;
   std::string call_id_;

@@ -16,6 +16,10 @@ namespace fs = std::filesystem;
 
 // Two wideband channels then stay below the format's 4 GiB.
 constexpr std::chrono::hours kMaxDuration{18};
+// The time that a failover takes, and the last packets that a killed engine has buffered.
+constexpr Duration kMaxFailoverGap = 1s;
+
+using Parts = std::vector<std::pair<fs::path, PartSummary>>;
 
 Result<std::string> read_file(const fs::path& path) {
   std::error_code error;
@@ -55,6 +59,22 @@ int select_sample_rate(const LegPackets& packets, const codec::CodecTable& codec
   return sample_rate;
 }
 
+// Adds to `problems` each unfinished part that ends over kMaxFailoverGap before the next part or the call's end.
+void check_part_ends(const Parts& parts, std::optional<std::int64_t> end_time_ms, std::set<std::string>& problems) {
+  std::chrono::microseconds last_time{};
+  for (auto part = parts.begin(); part != parts.end(); ++part) {
+    last_time = std::max(last_time, part->second.last_time);
+    if (!part->second.is_unfinished) continue;
+    const auto next =
+        std::find_if(part + 1, parts.end(), [](const auto& other) { return other.second.first_time.has_value(); });
+    if (next == parts.end() && !end_time_ms) return;
+    const auto gap = (next != parts.end() ? *next->second.first_time : *end_time_ms * 1000us) - last_time;
+    if (gap <= kMaxFailoverGap) continue;
+    problems.insert(fmt::format("part {:?}: its engine has not written {}", part->first.string(),
+                                last_time > 0s ? fmt::format("up to {} ms at its end", gap / 1ms) : "any of it"));
+  }
+}
+
 // A mistyped name must not destroy a recording.
 void check_output_path(const fs::path& path) {
   if (!fs::exists(path) || (fs::is_regular_file(path) && fs::is_empty(path))) return;
@@ -86,12 +106,15 @@ std::vector<std::string> export_wav(const ExportRequest& request, const codec::C
   std::deque<std::string> contents;
   LegPackets packets;
   std::set<std::string> problems;
+  Parts parts;
   for (const fs::path& path : request.part_paths) {
-    const Result<> result = read_file(path).and_then([&](std::string content) {
+    const Result<PartSummary> result = read_file(path).and_then([&](std::string content) {
       return read_part(to_bytes(contents.emplace_back(std::move(content))), read_rtpengine_metadata(path), packets);
     });
     if (!result) problems.insert(fmt::format("part {:?}: {}", path.string(), result.error()));
+    parts.emplace_back(path, result.value_or(PartSummary{}));
   }
+  check_part_ends(parts, request.end_time_ms, problems);
   for (auto& leg : std::span(packets).subspan(request.channel_count)) leg.clear();
   const int sample_rate = select_sample_rate(packets, codecs, problems);
   if (!problems.empty() && !request.allows_missing_audio) {

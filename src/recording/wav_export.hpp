@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "codec/codec_table.hpp"
 
@@ -15,6 +16,8 @@ struct ExportRequest {
   std::size_t channel_count = 2;
   std::string title;
   std::string comment;
+  // Unix time. While it is unset, the last part may be in progress.
+  std::optional<std::int64_t> end_time_ms;
   // A part or a codec that cannot be read leaves silence, and is no error.
   bool allows_missing_audio = false;
 };

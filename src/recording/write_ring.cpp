@@ -46,7 +46,7 @@ void allocate_file(const port::Descriptor& file, const std::filesystem::path& pa
 
 WriteRing::WriteRing(const std::filesystem::path& path, std::size_t capacity) : path_(path), capacity_(capacity) {
   const port::Descriptor file = open_file(path, O_CREAT | O_EXCL);
-  allocate_file(file, path, kHeaderSize + capacity);
+  allocate_file(file, path, get_file_size(capacity));
   map_file(file.get());
   header_->magic = kMagic;
 }
@@ -54,7 +54,7 @@ WriteRing::WriteRing(const std::filesystem::path& path, std::size_t capacity) : 
 WriteRing::WriteRing(const std::filesystem::path& path)
     : path_(path), capacity_((std::max<std::size_t>(file_size(path) / kHeaderSize, 2) - 1) * kHeaderSize) {
   const port::Descriptor file = open_file(path, 0);
-  allocate_file(file, path, kHeaderSize + capacity_);
+  allocate_file(file, path, get_file_size(capacity_));
   map_file(file.get());
   if (header_->magic != kMagic || get_size() > capacity_) remove_writes(get_end());
 }
@@ -63,6 +63,8 @@ WriteRing::~WriteRing() {
   if (get_size() == 0) unlink(path_.c_str());
   munmap(header_, kHeaderSize + 2 * capacity_);
 }
+
+std::size_t WriteRing::get_file_size(std::size_t capacity) { return kHeaderSize + capacity; }
 
 void WriteRing::map_file(int descriptor) {
   const auto map_range = [&](void* address, std::size_t size, int flags, off_t offset) {

@@ -28,6 +28,8 @@ class WriteRing {
   ~WriteRing();
   WriteRing(const WriteRing&) = delete;
 
+  static std::size_t get_file_size(std::size_t capacity);
+
   // Returns false if there is no room for `size` bytes. Otherwise `fill_bytes` must write them.
   bool append_write(std::string_view name, std::uint64_t offset, std::size_t size,
                     absl::FunctionRef<void(std::uint8_t*)> fill_bytes);

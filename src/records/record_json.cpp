@@ -148,8 +148,11 @@ void add_failovers(JsonWriter& json, const control::EndedCall& end, WallTime gro
 
 void add_recordings(JsonWriter& json, const control::EndedCall& end) {
   if (end.recordings.empty()) return;
+  if (std::ranges::count(end.recordings, "", &proto::RecordingPart::path) != 0)
+    json.add_boolean("recording_incomplete", true);
   json.open_container("recordings", '[');
   for (const proto::RecordingPart& part : end.recordings) {
+    if (part.path().empty()) continue;
     json.open_container("", '{');
     json.add_string("engine", part.engine_name());
     json.add_string("path", part.path());

@@ -52,7 +52,7 @@ void Session::set_description(const engine::SessionDescription& description, Tim
     recording_ =
         std::make_unique<recording::Recording>(resources_.file_writer, resources_.media_address, description, now);
   }
-  if (recording_) recording_->set_call(call);
+  if (recording_) recording_->set_description(description);
   for (std::size_t index = 0; index < legs_.size(); ++index) set_leg(description, index, now);
   reporter_.set_description(description);
   status_time_ = now;
@@ -146,7 +146,7 @@ void Session::report_status(TimePoint now, engine::MediaOutput& output) {
   status_time_ = !status                     ? now + kPendingStatusInterval
                  : !*status || needs_polling ? now + kStatusInterval
                                              : TimePoint::max();
-  if (status) reporter_.report_status(*status, now, output);
+  status ? reporter_.report_status(*status, now, output) : reporter_.report_recordings(output);
 }
 
 std::optional<Result<>> Session::poll_status(TimePoint now) {
@@ -166,8 +166,9 @@ std::optional<Result<>> Session::poll_status(TimePoint now) {
   }
   reporter_.set_playback_progress(std::move(progress));
   if (recording_) {
-    auto [path, result] = recording_->poll_status(now);
+    auto [path, has_lost_packets, result] = recording_->poll_status(now);
     if (!path.empty()) reporter_.add_recording(path);
+    if (has_lost_packets) reporter_.add_recording("");
     merge_status(std::move(result));
   }
   return status;

@@ -127,6 +127,18 @@ TEST_F(Ctl, ShowsAnEndedCallFromTheBestRecordOfAnyRelay) {
   backend.add_record(call);
   EXPECT_EQ(boost::json::parse(run_command("calls show a --json")).at("earlier_records").as_array().size(), 1U);
 
+  // This relay has ended an earlier call, and was down when the later one ended.
+  call = make_ended_call(make_example_call("b"));
+  backend.add_record(call);
+  call.creation_time += 10s;
+  call.recordings.emplace_front();
+  peer_backend.add_record(call);
+  EXPECT_THAT(run_command("calls show b"),
+              AllOf(ContainsRegex("Recorded by +relay-2\n.*Recorded by +relay-0\n"),
+                    ContainsRegex("Warning +a later call may have ended; the records of \"relay-1\""),
+                    HasSubstr("lack a part of the recording")));
+  EXPECT_THAT(run_command("recordings export b b.wav"), HasSubstr("error: audio would be missing"));
+
   create_call("a");
   EXPECT_THAT(run_command("calls show a"), HasSubstr("\nAge "));
   backend.force_response(control::Response{control::Outcome::not_active, "there is no active"});

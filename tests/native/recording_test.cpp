@@ -1,4 +1,6 @@
 #include <fcntl.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -37,7 +39,9 @@ class RecordingTest : public SessionRig {
   std::filesystem::path wait_for_part(std::size_t index) {
     EXPECT_TRUE(
         wait_until([&] { return !output.results.empty() && output.results.back().recording_paths.size() > index; }));
-    return output.results.back().recording_paths.at(index);
+    std::filesystem::path path = output.results.back().recording_paths.at(index);
+    EXPECT_TRUE(wait_until([&] { return exists(path); }));
+    return path;
   }
 };
 
@@ -90,8 +94,9 @@ TEST_F(RecordingTest, StopsAndStartsWithTheServiceAndKeepsTheAudio) {
     send_sine(make_format("PCMU"), 100ms);
   }
   const std::filesystem::path second_path = wait_for_part(1);
-  ASSERT_TRUE(wait_until([&] { return read_pcap(second_path).size() == 7 && read_pcap(first_path).size() >= 7; }));
-  EXPECT_THAT(read_pcap(first_path), SizeIs(7));
+  ASSERT_TRUE(wait_until([&] { return read_pcap(second_path).size() == 7 && read_pcap(first_path).size() >= 8; }));
+  EXPECT_THAT(read_pcap(first_path), SizeIs(8));
+  EXPECT_TRUE(recording::is_deletion(to_bytes(read_pcap(first_path).back().second)));
   EXPECT_THAT(list_steps(list_rtp(), &packet::RtpHeader::sequence_number),
               testing::AllOf(SizeIs(14), testing::Each(1)));
 }
@@ -106,10 +111,41 @@ TEST_F(RecordingTest, FailedFileIsReportedAndReplacedWhileAudioGoesOn) {
   }));
   send_sine(make_format("PCMU"), 20ms);
   EXPECT_THAT(list_rtp(), SizeIs(2));
-  const std::filesystem::path path = wait_for_part(1);
+  const std::filesystem::path path = wait_for_part(2);
+  EXPECT_EQ(output.results.back().recording_paths[1], "") << "it stands for the lost packets";
   EXPECT_EQ(output.results.back().error, std::nullopt);
   send_sine(make_format("PCMU"), 20ms);
   EXPECT_TRUE(wait_until([&] { return read_pcap(path).size() >= 3; }));
+}
+
+TEST_F(RecordingTest, FileIsListedWhileItsPacketsWaitForAStalledDisk) {
+  // Opening a FIFO waits for its reader.
+  const std::filesystem::path fifo_path = directory.get_path() / "fifo";
+  ASSERT_EQ(mkfifo(fifo_path.c_str(), 0600), 0);
+  std::vector<std::unique_ptr<recording::WriteRing>> old_rings;
+  old_rings.push_back(std::make_unique<recording::WriteRing>(directory.get_path() / "old.ring", 1 << 16));
+  old_rings[0]->append_write("fifo", 1, 0, [](std::uint8_t*) {});
+  recording::SharedDisk disk(directory.get_path());
+  recording::FileWriter writer(disk, directory.get_path() / "new.ring", 1 << 16, std::move(old_rings));
+  service::SessionTable table({codecs, prompts, writer, load_account});
+  const auto record_packet = [&](engine::SessionIndex index, bool is_tentative) {
+    table.start_session(index, {{.pin_token = PinToken{index}}, make_recorded_call(), now, 1, is_tentative}, now);
+    const engine::MediaPacket packet{index, {{packet::TunnelType::rtp}, to_bytes("audio")}};
+    table.handle_packets({&packet, 1}, now, output);
+    EXPECT_TRUE(wait_until([&] {
+      table.handle_tick(now, output);
+      return !output.results.empty();
+    }));
+    table.stop_session(index, now);
+    return std::exchange(output.results, {}).at(0);
+  };
+  const engine::SessionResult moved = record_packet(0, /*is_tentative=*/false);
+  EXPECT_EQ(moved.version, 0U) << "the session is neither accepted nor refused";
+  EXPECT_THAT(record_packet(1, /*is_tentative=*/true).recording_paths, testing::IsEmpty());
+  const port::Descriptor reader(open(fifo_path.c_str(), O_RDONLY));
+  ASSERT_THAT(moved.recording_paths, SizeIs(1));
+  EXPECT_TRUE(wait_until(
+      [&] { return config::load_file(moved.recording_paths[0]).value_or("").find("audio") != std::string::npos; }));
 }
 
 TEST_F(RecordingTest, SecondEngineCannotShareTheRuntimeDirectory) {
@@ -133,13 +169,14 @@ class FileWriterTest : public testing::Test {
 
   static constexpr std::size_t kCapacity = 64 << 10;
   TemporaryDirectory directory;
+  recording::SharedDisk disk{directory.get_path()};
   const std::filesystem::path ring_path = directory.get_path() / "a.ring";
   const TimePoint now = Clock::now();
 };
 
 TEST_F(FileWriterTest, SuccessorWritesWhatAKilledProcessHadAppendedExactlyOnce) {
   const auto append_and_die = [&] {
-    recording::FileWriter writer(directory.get_path(), ring_path, kCapacity, {});
+    recording::FileWriter writer(disk, ring_path, kCapacity, {});
     const auto file = writer.create_file("call", to_bytes("header "), now);
     append_text(writer, *file, "written ");
     wait_until([&] { return read_file("call") == "header written "; });
@@ -154,10 +191,52 @@ TEST_F(FileWriterTest, SuccessorWritesWhatAKilledProcessHadAppendedExactlyOnce) 
   EXPECT_EQ(read_file("call"), "header written torn buffered");
 }
 
+TEST_F(FileWriterTest, SuccessorEndsAFileThatHadNothingBuffered) {
+  const auto wait_and_die = [&] {
+    recording::FileWriter writer(disk, ring_path, kCapacity, {});
+    const auto file = writer.create_file("silent.pcap", recording::get_pcap_header(), now);
+    const auto other_file = writer.create_file("other", to_bytes("h"), now);
+    for (const char* content : {"ha", "haa"}) {
+      append_text(writer, *other_file, "a");
+      wait_until([&] { return read_file("other") == content; });
+    }
+    raise(SIGKILL);
+  };
+  ASSERT_EXIT(wait_and_die(), testing::KilledBySignal(SIGKILL), "");
+  recording::finish_recordings({directory.get_path(), directory.get_path()});
+  const auto packets = read_pcap(directory.get_path() / "silent.pcap");
+  ASSERT_THAT(packets, SizeIs(1));
+  EXPECT_TRUE(recording::is_deletion(to_bytes(packets[0].second)));
+}
+
+TEST_F(FileWriterTest, SuccessorStartsWhereOnlyOneRingFits) {
+  if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "needs permission to create a mount namespace";
+  const std::filesystem::path runtime_directory = directory.get_path() / "run";
+  create_directory(runtime_directory);
+  ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+  ASSERT_EQ(mount("tmpfs", runtime_directory.c_str(), "tmpfs", 0, "size=200k"), 0);
+  recording::WriteRing(runtime_directory / "a.ring", kCapacity).append_write("call", 0, 1, [](std::uint8_t* output) {
+    *output = 'a';
+  });
+  EXPECT_NO_THROW(recording::Recorder({directory.get_path(), runtime_directory, 1, kCapacity}));
+  EXPECT_EQ(read_file("call"), "a");
+  umount2(runtime_directory.c_str(), MNT_DETACH);
+}
+
+TEST_F(FileWriterTest, ReservesSpaceForTheFilesOfOtherWriters) {
+  std::size_t other_file_count = 0;
+  disk.update_file_count(other_file_count, std::size_t{1} << 32);
+  recording::FileWriter writer(disk, ring_path, kCapacity, {});
+  const auto file = writer.create_file("call", to_bytes("h"), now);
+  ASSERT_TRUE(wait_until([&] { return writer.get_status(*file, now).result.has_value(); }));
+  EXPECT_TRUE(writer.get_status(*file, now).has_failed);
+  EXPECT_LE(disk.update_file_count(other_file_count, 0), 1U);
+}
+
 TEST_F(FileWriterTest, KeepsOrderWhereTheRingWraps) {
   std::string expected;
   {
-    recording::FileWriter writer(directory.get_path(), ring_path, kCapacity, {});
+    recording::FileWriter writer(disk, ring_path, kCapacity, {});
     const auto file = writer.create_file("call", to_bytes(expected = "h"), now);
     for (const char character : {'a', 'b', 'c', 'd'}) {
       ASSERT_TRUE(wait_until([&] { return read_file("call") == expected; }));
@@ -176,7 +255,7 @@ TEST_F(FileWriterTest, StalledDiskBlocksNoCallerAndIsReportedBeforeDataIsLost) {
   std::vector<std::unique_ptr<recording::WriteRing>> old_rings;
   old_rings.push_back(std::make_unique<recording::WriteRing>(directory.get_path() / "old.ring", kCapacity));
   old_rings[0]->append_write("fifo", 1, 0, [](std::uint8_t*) {});
-  recording::FileWriter writer(directory.get_path(), ring_path, kCapacity, std::move(old_rings));
+  recording::FileWriter writer(disk, ring_path, kCapacity, std::move(old_rings));
   const auto file = writer.create_file("call", to_bytes("h"), now);
   const auto get_error = [&](TimePoint time) { return writer.get_status(*file, time).result.value().error(); };
 
@@ -196,7 +275,7 @@ TEST_F(FileWriterTest, StalledDiskBlocksNoCallerAndIsReportedBeforeDataIsLost) {
 
 TEST_F(FileWriterTest, FileEndsWithAWholePieceIfTheDiskFills) {
   const auto exceed_size_limit = [&] {
-    recording::FileWriter writer(directory.get_path(), ring_path, kCapacity, {});
+    recording::FileWriter writer(disk, ring_path, kCapacity, {});
     std::ignore = signal(SIGXFSZ, SIG_IGN);
     const rlimit limit{10, 10};
     setrlimit(RLIMIT_FSIZE, &limit);
@@ -210,7 +289,8 @@ TEST_F(FileWriterTest, FileEndsWithAWholePieceIfTheDiskFills) {
 
 TEST_F(FileWriterTest, RefusesAFileOnADiskWithoutSpace) {
   // The proc file system reports no free space.
-  recording::FileWriter writer("/proc", ring_path, kCapacity, {});
+  recording::SharedDisk full_disk("/proc");
+  recording::FileWriter writer(full_disk, ring_path, kCapacity, {});
   const auto file = writer.create_file("call", to_bytes("h"), now);
   ASSERT_TRUE(wait_until([&] { return writer.get_status(*file, now).has_failed; }));
   EXPECT_THAT(writer.get_status(*file, now).result->error(), HasSubstr("the recording disk is full"));

@@ -29,11 +29,11 @@ class WavExport : public testing::Test {
                  std::chrono::system_clock::time_point(1'800'000'000s + time), {}, {{}, port}, payload);
   }
 
-  void declare_codec(std::size_t leg_index, const sdp::CodecInfo& codec) {
+  void declare_codec(std::size_t leg_index, const sdp::CodecInfo& codec, Duration time = {}) {
     proto::Leg leg;
     *leg.mutable_codec() = sdp::to_proto(codec);
     leg.set_dtmf_payload_type(101);
-    add_datagram({}, kSapPort, to_bytes(make_announcement({}, leg, {{}, get_rtp_port(leg_index)})));
+    add_datagram(time, kSapPort, to_bytes(make_announcement({}, leg, {{}, get_rtp_port(leg_index)})));
   }
 
   void add_packet(Duration time, std::uint16_t port, const packet::RtpHeader& header,
@@ -46,7 +46,10 @@ class WavExport : public testing::Test {
   // Adds 20 ms of PCMU whose samples all have the code `level`. `index` is its timestamp, in packets.
   void add_level(Duration time, std::size_t leg_index, std::uint32_t index, std::uint8_t level,
                  std::uint32_t ssrc = 1) {
-    add_packet(time, get_rtp_port(leg_index), {.timestamp = 160 * index - 300, .ssrc = Ssrc{ssrc}},
+    add_packet(time, get_rtp_port(leg_index),
+               {.sequence_number = static_cast<std::uint16_t>(index + sequence_offset),
+                .timestamp = 160 * index - 300,
+                .ssrc = Ssrc{ssrc}},
                std::vector<std::uint8_t>(160, 0xff - level));
   }
 
@@ -79,6 +82,7 @@ class WavExport : public testing::Test {
   codec::CodecTable codecs = native::list_codecs();
   ExportRequest request;
   std::string pcap;
+  std::uint32_t sequence_offset = 0;
 };
 
 TEST_F(WavExport, PlacesEachLegsPacketsByTimestampAcrossParts) {
@@ -122,6 +126,92 @@ TEST_F(WavExport, KeepsAllOfABurstAndTheLengthOfAPause) {
   for (int index = 0; index < 60; ++index) expected[index] = 1 + index % 10;
   expected.back() = 12;
   EXPECT_EQ(read_levels(0), expected);
+}
+
+TEST_F(WavExport, KeepsAudioWhoseTimestampsStepBack) {
+  declare_codec(0, sdp::kCodecs[0]);
+  for (std::uint32_t index = 0; index < 8; ++index) {
+    sequence_offset = index < 4 ? 0 : 3;
+    add_level(index * 20ms, 0, index - sequence_offset, 1 + index);
+  }
+  finish_part("1.pcap");
+  export_parts();
+  EXPECT_THAT(read_levels(0), ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
+}
+
+TEST_F(WavExport, PlacesTheBacklogOfAStallByItsTimestamps) {
+  // The engine wakes after the call has moved, or keeps the call. The stall starts after 10 packets.
+  for (const auto& [stall_count, backlog_count] :
+       {std::pair(250, 3), std::pair(26, 26), std::pair(40, 40), std::pair(250, 250)}) {
+    request.part_paths.clear();
+    declare_codec(0, sdp::kCodecs[0]);
+    std::vector<int> expected;
+    for (int index = 0; index < 300; ++index) {
+      const bool is_late = index >= 10 && index < 10 + backlog_count;
+      if (index == 10 + backlog_count) {
+        finish_part("1.pcap");
+        declare_codec(0, sdp::kCodecs[0], index * 20ms);
+      }
+      add_level((is_late ? 10 + stall_count : index) * 20ms, 0, index, expected.emplace_back(1 + index % 10));
+    }
+    finish_part("2.pcap");
+    export_parts();
+    EXPECT_EQ(read_levels(0), expected) << stall_count << " " << backlog_count;
+  }
+}
+
+TEST_F(WavExport, BacklogOfAnEarlierSourceDelaysNoLaterAudio) {
+  declare_codec(0, sdp::kCodecs[0]);
+  add_level(0ms, 0, 0, 1);
+  add_level(5s, 0, 1, 2);
+  finish_part("1.pcap");
+  declare_codec(0, sdp::kCodecs[0], 60ms);
+  add_level(60ms, 0, 0, 3, 2);
+  finish_part("2.pcap");
+  export_parts();
+  EXPECT_EQ(read_levels(0).at(3), 3);
+}
+
+TEST_F(WavExport, FailsForAPartThatItsEngineHasNotFinished) {
+  const auto write_part = [&](const char* name, Duration time, bool is_finished) {
+    declare_codec(0, sdp::kCodecs[0], time);
+    add_level(time, 0, time / 20ms, 1);
+    if (is_finished) pcap += to_string_view(make_end_record({}));
+    finish_part(name);
+  };
+  request.allows_missing_audio = true;
+  write_part("stopped.pcap", 0s, /*is_finished=*/true);
+  write_part("failover.pcap", 5s, /*is_finished=*/false);
+  write_part("stalled.pcap", 5500ms, /*is_finished=*/false);
+  write_part("last.pcap", 9s, /*is_finished=*/false);
+  EXPECT_THAT(export_parts(), ElementsAre(HasSubstr("stalled.pcap\": its engine has not written up to 3500 ms")));
+  request.end_time_ms = 1'800'000'011'000;
+  EXPECT_THAT(export_parts(), ElementsAre(HasSubstr("last.pcap"), HasSubstr("stalled.pcap")));
+  request.part_paths.resize(1);
+  finish_part("empty.pcap");
+  request.allows_missing_audio = false;
+  EXPECT_THAT([&] { export_parts(); }, ThrowsMessage<std::runtime_error>(HasSubstr("empty.pcap")));
+}
+
+TEST_F(WavExport, NeedsNoEndRecordInAFileOfRelease030) {
+  add_datagram({}, kSapPort, to_bytes("12345678application/sdp\nm=audio 5004 RTP/AVP 0\r\na=rtpmap:0 PCMU/8000\r\n"));
+  add_level(0s, 0, 0, 1);
+  finish_part("1.pcap");
+  request.end_time_ms = 1'800'000'060'000;
+  EXPECT_THAT(export_parts(), ElementsAre());
+}
+
+TEST_F(WavExport, IgnoresTheFurtherOffersAndTheDigitsOfRtpengine) {
+  add_packet(0ms, 11410, {.payload_type = 0}, std::vector<std::uint8_t>(160, 0xff - 2));
+  add_packet(0ms, 11420, {.payload_type = 0}, std::vector<std::uint8_t>(160, 0xff - 1));
+  add_packet(20ms, 11420, {.payload_type = 101}, {1, 2, 3, 4});
+  finish_part("a.pcap");
+  directory.write_file("rtpengine-meta-a.txt",
+                       "SDP mode: offer\nm=audio 11410 RTP/AVP 0 101\r\na=rtpmap:101 x-telephone-event/8000\r\n"
+                       "SDP mode: answer\nm=audio 11420 RTP/AVP 0\r\nSDP mode: offer\nm=audio 11420 RTP/AVP 0\r\n");
+  export_parts();
+  EXPECT_THAT(read_levels(0), ElementsAre(1));
+  EXPECT_THAT(read_levels(1), ElementsAre(2));
 }
 
 TEST_F(WavExport, DecodesEveryCodecOfTheEngineAtItsRate) {

@@ -22,6 +22,7 @@ json::value parse_record(const CompletedCall& completed) {
 
 TEST(RecordJson, HasTimesFailoversAndBothDirectionsOfEachLeg) {
   control::EndedCall call = make_ended_call(make_example_call("a"));
+  call.recordings.emplace_front();
   call.recordings.emplace_front().set_path("/a.pcap");
   call.recordings.front().set_engine_name("engine-0");
   EXPECT_EQ(parse_record(complete_call(call)), json::parse(R"({
@@ -29,6 +30,7 @@ TEST(RecordJson, HasTimesFailoversAndBothDirectionsOfEachLeg) {
     "start_time": "2027-01-15T07:59:00.000Z", "end_time": "2027-01-15T08:00:00.000Z", "duration_ms": 60000,
     "cause": "ng_delete", "priority": "normal", "takeover_count": 1, "engine_failure_count": 1, "engine": "engine-1",
     "previous_engines": [{"engine": "engine-0", "end_time": "2027-01-15T07:59:20.000Z", "failed": true}],
+    "recording_incomplete": true,
     "recordings": [{"engine": "engine-0", "path": "/a.pcap"}],
     "legs": [{"local": "198.18.1.1:20000", "remote": "198.18.0.10:4000", "codec": "PCMU", "ssrc": 11, "detached": false,
               "statistics": {"received_packet_count": 990, "received_byte_count": 170280, "lost_packet_count": 10,

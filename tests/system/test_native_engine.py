@@ -2,6 +2,8 @@
 
 import json
 import os
+import resource
+import shutil
 import signal
 import subprocess
 from collections import Counter
@@ -75,6 +77,41 @@ def test_sigterm_moves_the_calls_and_completes_the_recordings(cluster: Cluster) 
     cluster.apply_fault("restart", call["engine"].replace("-", ":"))
     assert len(paths) == 2 and len(received) >= 39
     wait_until(lambda: sum(map(count_recorded_packets, paths)) >= len(received), "the parts have every packet")
+
+
+@with_native_engine
+def test_recording_reaches_the_disk_before_the_kernel_would_write_it(
+        cluster: Cluster, recording_volume: Path, tmp_path: Path) -> None:
+    call, (endpoint,) = create_call(cluster, {"type": "echo", "record": True}, "PCMU")
+    received = exchange_packets({endpoint: make_audio(400)})[endpoint]
+    path = Path(cluster.call_api("GET", f"/v1/calls/{call['id']}")["recordings"][0]["path"])
+
+    def count_packets_after_power_loss() -> int:
+        image_path = shutil.copy(tmp_path / "volume.img", tmp_path / "copy.img")
+        subprocess.run(["e2fsck", "-y", "-E", "journal_only", image_path], capture_output=True)
+        content = subprocess.check_output(["debugfs", "-R", f"cat {path.relative_to(recording_volume)}", image_path])
+        return sum(packet.payload in content for packet in received)
+
+    try:
+        wait_until(lambda: count_packets_after_power_loss() == len(received) > 0, "the disk has every packet")
+    finally:
+        cluster.call_api("DELETE", f"/v1/calls/{call['id']}")
+
+
+def test_engine_raises_its_descriptor_limit(tmp_path: Path) -> None:
+    (tmp_path / "cluster.secret").write_text("a secret of enough characters")
+    (config_path := tmp_path / "engine.toml").write_text(
+        'name = "a"\nmedia_address = "192.0.2.30"\nsecret_file = "cluster.secret"\nthreads = 1\n'
+        'runtime_directory = "run"\nrecording_directory = "recordings"\n'
+        '[[groups]]\nid = 0\nrelays = ["192.0.2.30:7402"]\n')
+    script = 'ulimit -Sn 1024 && ip link set lo up && ip address add 192.0.2.30/24 dev lo && exec "$0" --config "$1"'
+    with subprocess.Popen(["unshare", "--net", "sh", "-c", script, POMONA_ENGINE, config_path]) as engine:
+        try:
+            wait_until(lambda: any(tmp_path.glob("run/*.ring")), "the engine has started")
+            soft_limit, hard_limit = resource.prlimit(engine.pid, resource.RLIMIT_NOFILE)
+        finally:
+            engine.kill()
+    assert soft_limit == hard_limit
 
 
 @with_native_engine

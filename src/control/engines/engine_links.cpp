@@ -66,7 +66,8 @@ Result<> EngineLinks::handle_message(ConnectionId connection, const proto::Engin
   if (active_epoch_ != Epoch{message.epoch()}) return {};
 
   Link& link = entry->second;
-  if (message.has_recording_report()) store_recording_parts(message.recording_report(), config_, state_);
+  if (message.has_recording_report())
+    store_recording_parts(message.recording_report(), link.registration.name(), config_, state_);
   if (message.has_prompt_start()) store_prompt_start(message.prompt_start(), config_, state_);
   if (message.has_receipt()) link.receipt_delay.reset();
   if (message.has_keepalive_reply() && std::exchange(link.silence, std::nullopt)) {
