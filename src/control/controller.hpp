@@ -36,6 +36,8 @@ class Controller {
   Result<> handle_peer_message(std::string_view message, TimePoint now);
   Result<> handle_engine_message(ConnectionId connection, std::string_view message, TimePoint now);
   void handle_engine_disconnection(ConnectionId connection);
+  // The engine has worked on a backlog of `connection`.
+  void handle_engine_progress(ConnectionId connection) { engine_links_.handle_backlog_progress(connection); }
 
   // `body` has passed ClaimAuthenticator::verify_payload.
   Result<> handle_claim_datagram(Bytes body, TimePoint now);

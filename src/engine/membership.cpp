@@ -183,7 +183,8 @@ void Membership::handle_session_result(const SessionResult& result, Effects& eff
   const SessionAddress& address = result.address;
   const auto session = sessions_.find(address.pin_token);
   if (session == sessions_.end()) return;
-  if (!result.recording_paths.empty()) {
+  if (const auto known = recording_reports_.find(address.pin_token);
+      std::ssize(result.recording_paths) > (known != recording_reports_.end() ? known->second.paths_size() : 0)) {
     proto::RecordingReport& report = recording_reports_[address.pin_token];
     report.set_pin_token(to_underlying(address.pin_token));
     report.set_first_leg_slot(to_underlying(address.leg_slots[0]));

@@ -32,7 +32,8 @@ constexpr int kSessionCount = 4;
 constexpr std::size_t kSegmentSize = 1200;
 // Small, because a busy peer looks like a stall too.
 constexpr std::size_t kMinWindowSize = 2 * kSegmentSize;
-constexpr std::size_t kMaxWindowSize = 64 * kSegmentSize;
+// An engine that starts thousands of sessions acknowledges only every 10 to 25 ms. Its mailbox holds two such windows.
+constexpr std::size_t kMaxWindowSize = 256 * kSegmentSize;
 constexpr std::size_t kMaxBufferSize = std::size_t{64} << 20;
 
 // Far below the time after which a standby is evicted or an engine is down.
@@ -183,6 +184,7 @@ std::optional<std::vector<std::string>> MultipathLink::handle_datagram(std::stri
   const auto offset = take_integer<std::uint64_t>(data);
   if (offset <= get_received_offset() && get_received_offset() - offset < data.size()) {
     partial_message_ += data.substr(get_received_offset() - offset);
+    has_backlog_progress_ |= data.size() == kSegmentSize;
   }
   std::vector<std::string> messages;
   while (partial_message_.size() >= kLengthSize) {
@@ -213,6 +215,7 @@ void MultipathLink::start_next_session(TimePoint now) {
 void MultipathLink::handle_acknowledgment(std::uint64_t offset, TimePoint now) {
   if (offset <= acknowledged_offset_ || offset > get_end_offset()) return;
   acknowledged_offset_ = offset;
+  has_backlog_progress_ |= get_end_offset() - offset >= kSegmentSize;
   retransmission_timeout_ = kMinRetransmissionTimeout;
   retransmission_time_ = now + retransmission_timeout_;
   if (2 * (offset - buffer_offset_) < buffer_.size()) return;
@@ -268,7 +271,8 @@ bool MultipathLink::update_stall(TimePoint now, Output& output) {
 }
 
 void MultipathLink::send_segments(bool is_stalled, TimePoint now, Output& output) {
-  segment_offset_ = std::max(segment_offset_, acknowledged_offset_);
+  // An acknowledgment beyond the retransmitted segments shows that the peer was only slow, and will get the others too.
+  if (acknowledged_offset_ > segment_offset_) segment_offset_ = std::max(highest_segment_offset_, acknowledged_offset_);
   if (!is_stalled && now >= duplication_end_time_) {
     window_size_ = kMinWindowSize;
     return;
@@ -285,6 +289,7 @@ void MultipathLink::send_segments(bool is_stalled, TimePoint now, Output& output
     output.datagrams.push_back(create_datagram(kNeedsAcknowledgment | (is_stalled ? kIsStalled : 0), data));
     segment_offset_ += data.size();
   }
+  highest_segment_offset_ = std::max(highest_segment_offset_, segment_offset_);
   output.next_poll_time = std::min(output.next_poll_time, retransmission_time_);
 }
 

@@ -5,6 +5,7 @@
 #include <array>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/address.hpp"
@@ -47,6 +48,10 @@ class MultipathLink {
   // Call it after each batch of the calls above. An error ends the link.
   Result<Output> poll(TimePoint now);
 
+  // Returns whether, since the previous call, the peer has worked on a backlog in either direction. A message that was
+  // queued behind it is then late, and not lost.
+  bool take_backlog_progress() { return std::exchange(has_backlog_progress_, false); }
+
   bool has_connection() const { return has_connection_; }
   // After a silence on both networks, the streams are discarded and the link is suspended. Once the peer answers, it
   // resumes with new streams, as a new connection would.
@@ -84,6 +89,7 @@ class MultipathLink {
   bool has_received_frame_ = false;
   bool has_connection_ = true;
   bool is_suspended_ = false;
+  bool has_backlog_progress_ = false;
   // A side advances only from a session in which it has heard the other, so the two differ by at most 1.
   std::uint8_t session_ = 0;
 
@@ -101,6 +107,7 @@ class MultipathLink {
 
   // Datagrams use go-back-N with slow start.
   std::uint64_t segment_offset_ = 0;
+  std::uint64_t highest_segment_offset_ = 0;
   std::size_t window_size_ = 0;
   Duration retransmission_timeout_{};
   TimePoint retransmission_time_;

@@ -85,6 +85,7 @@ TimePoint MultipathTransport::poll(TimePoint now) {
       continue;
     }
     if (entry.is_open && entry.link.is_suspended()) suspended_ids.push_back(id);
+    if (entry.link.take_backlog_progress()) handlers_.handle_backlog_progress(id);
     if (output->frame) handlers_.send_frame(id, std::move(*output->frame));
     for (std::string& datagram : output->datagrams) {
       handlers_.send_datagram(id, entry.link.get_remote(), std::move(datagram));

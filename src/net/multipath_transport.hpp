@@ -21,6 +21,8 @@ class MultipathTransport {
     // closed.
     std::function<void(ConnectionId, std::string_view message)> handle_message;
     std::function<void(ConnectionId, std::string_view reason)> handle_close;
+    // See MultipathLink::take_backlog_progress. It must not call the transport.
+    std::function<void(ConnectionId)> handle_backlog_progress = [](ConnectionId) {};
   };
 
   // Datagrams arrive at `local`. `secret` is that of the connections.

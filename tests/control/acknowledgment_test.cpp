@@ -176,5 +176,13 @@ TEST_F(AcknowledgmentTest, SetupThatNoEngineDecidesOnTimesOut) {
   EXPECT_THAT(list_calls(), ElementsAre("a", "b"));
 }
 
+TEST_F(AcknowledgmentTest, SessionHasTheCallWithoutItsSignalingState) {
+  proto::Call call = describe_call("c", 2000);
+  call.set_requires_engine(true);
+  create_call(call, 0);
+  call.clear_signaling_state();
+  EXPECT_EQ(engines[0]->sessions.at(get_rule("c").pin.token).DebugString(), call.DebugString());
+}
+
 }  // namespace
 }  // namespace pomona::control

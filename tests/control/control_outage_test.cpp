@@ -78,5 +78,24 @@ TEST_F(ControlOutageTest, EngineThatRestartsJoinsWithinASecondOfItsEnd) {
   EXPECT_TRUE(wait_until_settled());
 }
 
+// The sessions take longer than the control timeout to pass the media network, and each Keepalive waits behind them.
+TEST_F(ControlOutageTest, EngineStaysUpWhileItReceivesTheSessionsOfACrashedOne) {
+  for (int count = 0; count < 60; ++count) {
+    proto::Call call = border.describe_call(1);
+    call.mutable_service()->set_engine_parameters(std::string(30'000, 'x'));
+    ASSERT_EQ(start_call(call).outcome, Outcome::ok);
+  }
+  start_outage(10s);
+  for (const Duration delay : {2ms, 5ms, 10ms}) {
+    environment.network.impairments[environment.topology.get_engine_host(1)] = {.delay = delay};
+    scheduler.advance_time(1s);
+  }
+  ASSERT_EQ(get_status().counters.engine_failure_count, 0U);
+  cluster.kill_process(environment.topology.get_engine_host(0));
+  scheduler.advance_time(2s);
+  EXPECT_EQ(get_status().counters.engine_failure_count, 1U);
+  EXPECT_EQ(cluster.get_engine(1).get_session_count(), 63U);
+}
+
 }  // namespace
 }  // namespace pomona::simulation

@@ -31,12 +31,14 @@ struct Side {
   std::vector<std::string> received_messages;
   std::string close_reason;
   int resume_count = 0;
+  int backlog_progress_count = 0;
   MultipathTransport transport{{},
                                secret,
                                {[this](auto, std::string frame) { frames.push_back(std::move(frame)); },
                                 [this](auto, auto, std::string datagram) { datagrams.push_back(std::move(datagram)); },
                                 [this](auto, std::string_view message) { received_messages.emplace_back(message); },
-                                [this](auto, std::string_view reason) { close_reason = reason; }}};
+                                [this](auto, std::string_view reason) { close_reason = reason; },
+                                [this](auto) { ++backlog_progress_count; }}};
 };
 
 class MultipathTest : public testing::Test {
@@ -252,6 +254,22 @@ TEST_F(MultipathTest, ExchangesPlainMessagesWithAPeerWithoutTheProtocol) {
     EXPECT_THAT(side->received_messages, ElementsAre(payload));
     EXPECT_THAT(side->frames, ElementsAre(payload));
   }
+}
+
+TEST_F(MultipathTest, ReportsProgressOnlyWhileABacklogMoves) {
+  close_connection(kKeepaliveTimeoutReason);
+  for (int count = 0; count < 100; ++count) {
+    client.send_message("request");
+    run_network(1ms);
+  }
+  loss = 1;
+  client.send_message(std::string(100'000, 'x'));
+  run_network(100ms);
+  EXPECT_EQ(client.backlog_progress_count + server.backlog_progress_count, 0);
+  loss = 0;
+  run_network(100ms);
+  EXPECT_GT(client.backlog_progress_count, 0);
+  EXPECT_GT(server.backlog_progress_count, 0);
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ engine::Config make_engine_config(const Topology& topology, std::size_t engine_i
 }
 
 bool is_answered(const proto::Call& call) {
-  return call.signaling_state().empty() || std::ranges::all_of(call.legs(), &proto::Leg::has_remote);
+  return std::ranges::all_of(call.legs(), &proto::Leg::has_remote);
 }
 
 }  // namespace

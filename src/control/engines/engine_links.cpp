@@ -93,6 +93,11 @@ void EngineLinks::handle_disconnection(ConnectionId connection) {
   }
 }
 
+void EngineLinks::handle_backlog_progress(ConnectionId connection) {
+  const auto entry = links_.find(connection);
+  if (entry != links_.end() && entry->second.silence) entry->second.silence = 0s;
+}
+
 void EngineLinks::activate_links(Epoch epoch) {
   deactivate_links();
   active_epoch_ = epoch;

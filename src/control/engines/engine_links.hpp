@@ -29,6 +29,8 @@ class EngineLinks {
   // Returns the incarnation that sent `message`, if the message is for this relay as the active.
   std::optional<std::uint64_t> find_sender(ConnectionId connection, const proto::EngineMessage& message) const;
   void handle_disconnection(ConnectionId connection);
+  // Restarts the silence of an engine whose Keepalive or reply is queued behind other messages.
+  void handle_backlog_progress(ConnectionId connection);
 
   // Starts acting as the active of `epoch`. Inventories are requested after a delay and over several rounds, unless a
   // call, a suspicion or a recent re-pin needs them sooner: they would delay the commits that the media waits for.

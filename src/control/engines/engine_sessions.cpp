@@ -1,5 +1,7 @@
 #include "control/engines/engine_sessions.hpp"
 
+#include <google/protobuf/wire_format_lite.h>
+
 #include <algorithm>
 
 #include "common/engine_protocol.hpp"
@@ -29,9 +31,22 @@ const rules::Rule* find_listed_rule(const rules::RuleTable& table, const proto::
   return table.find_rule(rules::CallKey{inventory.call_keys(index)});
 }
 
+// Omits signaling_state, which no engine reads, and which is most of an ng call. Parsing `call` would delay a re-pin.
+void copy_call_for_engine(std::string_view call, std::string& output) {
+  using google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(to_bytes(call).data(), static_cast<int>(call.size()));
+  output.assign(call);
+  for (int start = 0; const std::uint32_t tag = input.ReadTag(); start = input.CurrentPosition()) {
+    if (!WireFormatLite::SkipField(&input, tag)) return;
+    if (WireFormatLite::GetTagFieldNumber(tag) != proto::Call::kSignalingStateFieldNumber) continue;
+    output.erase(start, input.CurrentPosition() - start);
+    return;
+  }
+}
+
 void encode_session(const rules::Rule& rule, GroupTime now, proto::Session& session) {
   session.set_pin_token(to_underlying(rule.pin.token));
-  session.mutable_call()->assign(rule.call.get_bytes());
+  copy_call_for_engine(rule.call.get_bytes(), *session.mutable_call());
   for (const rules::Leg& leg : rule.get_engine_legs()) session.add_leg_slots(to_underlying(leg.slot));
   session.set_elapsed_us(std::max(now - rule.service_start_time, GroupTime{}).count());
   session.set_version(rule.version);
