@@ -19,6 +19,8 @@ Two more paths to the same leak were found by reading:
 - An engine that woke with a backlog applied a later `start recording` after 8 batches, and recorded the rest of the pause. That
   update now waits until the sockets have been read to their end.
 
+The first version refused `stop recording` for an unpinned call with metadata, because the stop clears that too. An independent tester of the fixes found it.
+
 **Not chosen.** A new pin token for each unconfirmed update would answer at once, but costs a recording part after a stall of 20 ms. A flag
 in each tunnel packet would be exact, but rtpengine cannot honor it.
 

@@ -37,14 +37,28 @@ void FrontEnd::receive_datagram(dataplane::ControlDatagram datagram, WallTime no
     return send_reply(std::move(datagram), command->is_initial_offer() ? make_refusal_reply(*command, refusal)
                                                                        : make_error_reply(refusal.message));
   }
-  if (pending_count_ >= kMaxPendingCount) {
+  // The reply to the original also answers its retransmission.
+  if (is_in_progress(*command, fingerprint)) return;
+  const bool is_ordinary_offer = command->is_initial_offer() && !command->options.is_emergency;
+  if (pending_count_ >= (is_ordinary_offer ? kMaxPendingCount : kMaxPendingCountWithReserve)) {
     if (!command->is_initial_offer()) return count_dropped_datagram();
-    const std::string cause = fmt::format("{} ng commands are in progress", pending_count_);
-    record_refusal(fingerprint, cause);
-    return send_reply(std::move(datagram), make_refusal_reply(*command, {control::Outcome::overloaded, cause}));
+    const control::Response refusal = make_overload_refusal();
+    record_refusal(fingerprint, refusal.message);
+    return send_reply(std::move(datagram), make_refusal_reply(*command, refusal));
   }
 
   enqueue_command(std::move(datagram), std::move(*command), fingerprint, now);
+}
+
+bool FrontEnd::is_in_progress(const Command& command, control::Fingerprint fingerprint) const {
+  const auto entry = queues_.find(command.call_id);
+  return entry != queues_.end() && std::ranges::any_of(entry->second, [&](const PendingCommand& other) {
+           return other.transaction.get_fingerprint() == fingerprint;
+         });
+}
+
+control::Response FrontEnd::make_overload_refusal() const {
+  return {control::Outcome::overloaded, fmt::format("{} ng commands are in progress", pending_count_)};
 }
 
 void FrontEnd::record_refusal(control::Fingerprint fingerprint, const std::string& cause) {
@@ -59,11 +73,6 @@ void FrontEnd::enqueue_command(dataplane::ControlDatagram request, Command&& com
                                WallTime now) {
   CallQueues::value_type& entry = *queues_.try_emplace(command.call_id).first;
   std::list<PendingCommand>& queue = entry.second;
-  // The reply to the original also answers its retransmission.
-  const auto is_original = [&](const PendingCommand& other) {
-    return other.transaction.get_fingerprint() == fingerprint;
-  };
-  if (std::ranges::any_of(queue, is_original)) return;
   if (queue.size() >= kMaxPendingCountPerCall) return count_dropped_datagram();
   queue.emplace_back(std::move(request), std::move(command), fingerprint, now);
   ++pending_count_;
@@ -80,13 +89,10 @@ control::Fingerprint FrontEnd::compute_fingerprint(const dataplane::ControlDatag
 
 void FrontEnd::execute_step(CallQueues::value_type& entry, Transaction::Step step) {
   if (auto* request = std::get_if<control::Request>(&step)) {
-    return backend_.submit_request(std::move(*request), [this, &entry](const control::Response& response) {
-      Transaction& transaction = entry.second.front().transaction;
-      if (response.outcome == control::Outcome::overloaded && transaction.has_final_refusal()) {
-        record_refusal(transaction.get_fingerprint(), response.message);
-      }
-      execute_step(entry, transaction.handle_response(response));
-    });
+    if (pending_count_ > kMaxPendingCountForSetup && control::is_ordinary_setup(*request))
+      return handle_response(entry, make_overload_refusal());
+    return backend_.submit_request(
+        std::move(*request), [this, &entry](const control::Response& response) { handle_response(entry, response); });
   }
   std::list<PendingCommand>& queue = entry.second;
   if (const auto* reply = std::get_if<Reply>(&step)) {
@@ -99,6 +105,14 @@ void FrontEnd::execute_step(CallQueues::value_type& entry, Transaction::Step ste
   --pending_count_;
   if (queue.empty()) return queues_.erase(queues_.find(entry.first));
   execute_step(entry, queue.front().transaction.get_first_step());
+}
+
+void FrontEnd::handle_response(CallQueues::value_type& entry, const control::Response& response) {
+  Transaction& transaction = entry.second.front().transaction;
+  if (response.outcome == control::Outcome::overloaded && transaction.has_final_refusal()) {
+    record_refusal(transaction.get_fingerprint(), response.message);
+  }
+  execute_step(entry, transaction.handle_response(response));
 }
 
 void FrontEnd::send_reply(dataplane::ControlDatagram request, const Reply& reply) {

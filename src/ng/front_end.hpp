@@ -15,7 +15,12 @@
 namespace pomona::ng {
 
 inline constexpr std::size_t kMaxRequestSize = 32768;
-inline constexpr std::size_t kMaxPendingCount = 2048;
+// Limits on the commands in progress. Beyond the first, an ordinary first offer is refused once a read has shown that
+// it is no retransmission. Beyond the second, it is refused without that read. Beyond the third, so is an emergency
+// offer, and other commands are dropped.
+inline constexpr std::size_t kMaxPendingCountForSetup = 2048;
+inline constexpr std::size_t kMaxPendingCount = 3072;
+inline constexpr std::size_t kMaxPendingCountWithReserve = 4096;
 inline constexpr std::size_t kMaxPendingCountPerCall = 64;
 
 // The ng protocol without I/O, threads or clocks: datagrams in, datagrams out. Commands for one call run one at a time,
@@ -46,9 +51,12 @@ class FrontEnd {
 
   control::Fingerprint compute_fingerprint(const dataplane::ControlDatagram& datagram) const;
   void record_refusal(control::Fingerprint fingerprint, const std::string& cause);
+  bool is_in_progress(const Command& command, control::Fingerprint fingerprint) const;
+  control::Response make_overload_refusal() const;
   void enqueue_command(dataplane::ControlDatagram request, Command&& command, control::Fingerprint fingerprint,
                        WallTime now);
   void execute_step(CallQueues::value_type& entry, Transaction::Step step);
+  void handle_response(CallQueues::value_type& entry, const control::Response& response);
   void send_reply(dataplane::ControlDatagram request, const Reply& reply);
   void complete_request(dataplane::ControlDatagram request, std::string encoded_reply);
 

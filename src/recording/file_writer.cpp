@@ -95,6 +95,7 @@ std::shared_ptr<FileWriter::File> FileWriter::create_file(std::string name, Byte
       return file;
     }
     requested_files_.push_back(file);
+    oldest_request_time_ = std::min(oldest_request_time_, now);
   }
   condition_.notify_one();
   append_bytes(*file, header.size(), [&](std::uint8_t* output) { std::ranges::copy(header, output); });
@@ -119,7 +120,7 @@ FileWriter::FileStatus FileWriter::get_status(const File& file, TimePoint now) {
     status.result = make_error("service.record: the recording disk is too slow, and its buffer is half full");
   } else if (file.is_created_) {
     status.result = space_status_;
-  } else if (now >= file.request_time_ + kCreationTimeout) {
+  } else if (now - kCreationTimeout >= oldest_request_time_) {
     status.result = make_error("service.record: the recording disk has not answered for {} ms", kCreationTimeout / 1ms);
   }
   return status;
@@ -127,7 +128,11 @@ FileWriter::FileStatus FileWriter::get_status(const File& file, TimePoint now) {
 
 void FileWriter::set_error(File& file, std::string reason) {
   if (file.error_) return;
-  spdlog::error("event=recording_failed file={:?} reason={:?}", file.name_, reason);
+  // While a disk is full, each recording tries a new file every second.
+  if (const TimePoint now = Clock::now(); file.is_created_ || now >= next_log_time_) {
+    next_log_time_ = now + 1s;
+    spdlog::error("event=recording_failed file={:?} reason={:?}", file.name_, reason);
+  }
   file.error_ = std::move(reason);
 }
 
@@ -160,7 +165,8 @@ void FileWriter::create_requested_files() {
   }
   if (files.empty()) return;
   const Result<> space_status = check_space(files.size());
-  for (const std::shared_ptr<File>& file : files) {
+  for (std::size_t next_index = 0; const std::shared_ptr<File>& file : files) {
+    ++next_index;
     const Result<> result = space_status.and_then([&] {
       return write_run(directory_ / file->name_, {0, {file->header_}}, O_CREAT | O_EXCL);
     });
@@ -169,6 +175,9 @@ void FileWriter::create_requested_files() {
     space_status_ = space_status;
     file->is_created_ = result.has_value();
     if (!result) set_error(*file, result.error());
+    oldest_request_time_ = next_index < files.size()   ? files[next_index]->request_time_
+                           : !requested_files_.empty() ? requested_files_.front()->request_time_
+                                                       : TimePoint::max();
   }
 }
 

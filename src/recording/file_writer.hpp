@@ -24,7 +24,7 @@ class FileWriter {
  public:
   // A longer interval gathers more packets per system call. The thread writes earlier if a quarter of the ring is full.
   static constexpr Duration kWriteInterval = 250ms;
-  // A setup waits no longer for its file.
+  // A setup waits no longer for its file, and not at all behind a file that has waited this long.
   static constexpr Duration kCreationTimeout = 500ms;
 
   // The mutex guards what can change.
@@ -79,7 +79,7 @@ class FileWriter {
   Result<> check_space(std::size_t added_file_count);
   bool has_backlog() const { return ring_.get_size() > ring_.get_capacity() / 4; }
   // Requires `mutex_`.
-  static void set_error(File& file, std::string reason);
+  void set_error(File& file, std::string reason);
 
   SharedDisk& disk_;
   const std::filesystem::path& directory_ = disk_.get_directory();
@@ -87,6 +87,10 @@ class FileWriter {
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::vector<std::shared_ptr<File>> requested_files_;
+  // Of the files that the thread has yet to create.
+  TimePoint oldest_request_time_ = TimePoint::max();
+  // Until then, the failure of a file that was never created is not logged.
+  TimePoint next_log_time_;
   Result<> space_status_;
   // Only the thread uses these.
   std::size_t counted_file_count_ = 0;

@@ -18,9 +18,11 @@ ControlLinks::ControlLinks(const control::Config& config, control::Controller& c
                   .send_datagram = std::bind_front(&ControlLinks::send_datagram, this),
                   .handle_message = std::bind_front(&ControlLinks::handle_message, this),
                   .handle_close = [this](net::ConnectionId id, std::string_view) { handle_link_close(id); },
-                  .handle_backlog_progress = [this](net::ConnectionId id) {
-                    if (engine_links_.contains(id)) controller_.handle_engine_progress(static_cast<control::ConnectionId>(id));
-                  }}) {}
+                  .handle_backlog_progress =
+                      [this](net::ConnectionId id) {
+                        if (engine_links_.contains(id))
+                          controller_.handle_engine_progress(static_cast<control::ConnectionId>(id));
+                      }}) {}
 
 void ControlLinks::handle_peer_open(net::ConnectionId id, std::optional<failover::VoterId> dialed_peer) {
   if (!dialed_peer) return transport_.handle_open(id, {});

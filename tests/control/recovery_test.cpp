@@ -90,7 +90,9 @@ class RecoveryTest : public ScriptedGroupTest {
     for (const std::string& id : list_calls()) {
       const rules::Rule& rule = get_rule(id);
       const ScriptedEngine& engine = *engines[std::stoi(get_table().get_engine(rule.pin.engine).record.name())];
-      EXPECT_EQ(engine.sessions.at(rule.pin.token).SerializeAsString(), rule.call.get_bytes()) << id;
+      proto::Call call = rules::parse_call(rule.call);
+      call.clear_signaling_state();
+      EXPECT_EQ(engine.sessions.at(rule.pin.token).SerializeAsString(), call.SerializeAsString()) << id;
     }
   }
 

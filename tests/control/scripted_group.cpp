@@ -92,7 +92,7 @@ void ScriptedGroupTest::start_relay_with_empty_disk(std::size_t index) {
 void ScriptedGroupTest::start_engine(std::size_t index, std::optional<proto::Capabilities> capabilities) {
   engine::Config config{.name = std::to_string(index),
                         .media_address = get_engine_address(index),
-                        .capacity = 10,
+                        .capacity = engine_capacity,
                         .capabilities = std::move(capabilities),
                         .can_refuse = [](const proto::Call& call) { return call.service().record(); }};
   for (std::size_t relay = 0; relay < kNodeCount; ++relay) {

@@ -131,6 +131,8 @@ class ScriptedGroupTest : public testing::Test {
   std::set<std::string> list_calls();
 
   TimePoint now{1h};
+  // Of the engines that start next.
+  std::uint32_t engine_capacity = 10;
   // Of the next assignments.
   FeatureLevel feature_level = kFeatureLevel;
   std::array<replication::MemoryJournalStorage, kVoterCount> journals;

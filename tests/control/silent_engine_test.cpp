@@ -9,6 +9,7 @@ class SilentEngineTest : public ScriptedGroupTest {
  protected:
   SilentEngineTest() {
     call.mutable_service()->set_record(true);
+    call.mutable_service()->set_engine_parameters("metadata");
     create_call(call, 0);
     recording_token = get_leg("a").pin_token;
   }
@@ -66,13 +67,16 @@ TEST_F(SilentEngineTest, PauseWaitsUntilTheStalledEngineHasIt) {
   EXPECT_FALSE(is_recorded());
 }
 
-TEST_F(SilentEngineTest, PauseSucceedsWhileTheCallHasNoEngine) {
+TEST_F(SilentEngineTest, PauseAndStopSucceedWhileTheCallHasNoEngine) {
   drain_other_engines();
   stall_first_engine();
   advance_time(2s);
   const RequestId pause = pause_recording();
   EXPECT_LE(wait_until([&] { return is_answered(pause); }), 20ms);
   EXPECT_EQ(wait_for_response(pause).outcome, Outcome::ok);
+  call.clear_controls();
+  call.mutable_service()->clear_engine_parameters();
+  EXPECT_EQ(execute_request(UpdateCall{call, get_rule("a").version}).outcome, Outcome::ok);
 }
 
 TEST_F(SilentEngineTest, RecordingErrorOfAnEarlierVersionDoesNotConfirmAPause) {

@@ -261,6 +261,8 @@ TEST_F(FileWriterTest, StalledDiskBlocksNoCallerAndIsReportedBeforeDataIsLost) {
 
   EXPECT_EQ(writer.get_status(*file, now).result, std::nullopt);
   EXPECT_THAT(get_error(now + recording::FileWriter::kCreationTimeout), HasSubstr("has not answered"));
+  const TimePoint later = now + recording::FileWriter::kCreationTimeout;
+  EXPECT_NE(writer.get_status(*writer.create_file("later", to_bytes("h"), later), later).result, std::nullopt);
   const std::string piece(kCapacity * 2 / 3, 'a');
   append_text(writer, *file, piece);
   EXPECT_THAT(get_error(now), HasSubstr("half full"));

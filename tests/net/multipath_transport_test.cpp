@@ -32,13 +32,13 @@ struct Side {
   std::string close_reason;
   int resume_count = 0;
   int backlog_progress_count = 0;
-  MultipathTransport transport{{},
-                               secret,
-                               {[this](auto, std::string frame) { frames.push_back(std::move(frame)); },
-                                [this](auto, auto, std::string datagram) { datagrams.push_back(std::move(datagram)); },
-                                [this](auto, std::string_view message) { received_messages.emplace_back(message); },
-                                [this](auto, std::string_view reason) { close_reason = reason; },
-                                [this](auto) { ++backlog_progress_count; }}};
+  MultipathTransport transport{
+      {},
+      secret,
+      {[this](auto, std::string frame) { frames.push_back(std::move(frame)); },
+       [this](auto, auto, std::string datagram) { datagrams.push_back(std::move(datagram)); },
+       [this](auto, std::string_view message) { received_messages.emplace_back(message); },
+       [this](auto, std::string_view reason) { close_reason = reason; }, [this](auto) { ++backlog_progress_count; }}};
 };
 
 class MultipathTest : public testing::Test {

@@ -287,5 +287,47 @@ TEST_F(FrontEnd, ServiceRepliesOnlyToRequestsWithACookie) {
   EXPECT_EQ(service.get_counters().dropped_count, 1);
 }
 
+class FullFrontEnd : public FrontEnd {
+ protected:
+  // Adds `count` commands whose responses never arrive.
+  void add_stalled_commands(std::size_t count) {
+    const std::string previous_id = call_id;
+    backend.hold_responses();
+    for (std::size_t index = 0; index < count; ++index) {
+      call_id = std::to_string(index);
+      send_datagram(encode_command("query", {}));
+    }
+    backend.take_responses();
+    call_id = previous_id;
+  }
+};
+
+TEST_F(FullFrontEnd, ServesEmergencyCallsAnswersAndDeletes) {
+  add_stalled_commands(ng::kMaxPendingCount);
+  EXPECT_THAT(send_offer({"a"}, make_sdp(4000)), HasSubstr("Parallel session limit reached"));
+  EXPECT_THAT(send_offer({"a"}, make_sdp(4000), {"emergency"}), HasSubstr("m=audio"));
+  EXPECT_THAT(send_answer({"a", "b"}, make_sdp(5000)), HasSubstr("m=audio"));
+  EXPECT_EQ(send_command("delete", {"a", "b"}).at("result"), "ok");
+}
+
+TEST_F(FullFrontEnd, DoesNotRefuseTheRetransmissionOfAnOfferInProgress) {
+  const std::string offer = encode_command("offer", {"a"}, make_sdp(4000));
+  backend.hold_responses();
+  send_datagram(offer);
+  backend.take_responses();
+  add_stalled_commands(ng::kMaxPendingCountWithReserve);
+  EXPECT_EQ(send_datagram(offer), "");
+}
+
+TEST_F(FullFrontEnd, RepeatsTheReplyToAnOfferThatHasCreatedItsCall) {
+  const std::string offer = encode_command("offer", {"a"}, make_sdp(4000));
+  const std::string reply = send_datagram(offer);
+  add_stalled_commands(ng::kMaxPendingCountForSetup);
+  EXPECT_EQ(send_datagram(offer), reply);
+  call_id = "new";
+  EXPECT_THAT(send_offer({"a"}, make_sdp(6000)), HasSubstr("Parallel session limit reached"));
+  EXPECT_EQ(backend.find_record(call_id), std::nullopt);
+}
+
 }  // namespace
 }  // namespace pomona::test

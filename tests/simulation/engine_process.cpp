@@ -23,9 +23,7 @@ engine::Config make_engine_config(const Topology& topology, std::size_t engine_i
           .groups = make_group_table(topology)};
 }
 
-bool is_answered(const proto::Call& call) {
-  return std::ranges::all_of(call.legs(), &proto::Leg::has_remote);
-}
+bool is_answered(const proto::Call& call) { return std::ranges::all_of(call.legs(), &proto::Leg::has_remote); }
 
 }  // namespace
 

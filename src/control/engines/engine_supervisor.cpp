@@ -26,6 +26,10 @@ constexpr Duration kDownEngineRetention = 10min;
 constexpr Duration kDrainedEngineRetention = 24h;
 // A drain moves few calls per round, so that each has its new session and anchor well within one ptime.
 constexpr std::size_t kDrainBatchSize = 32;
+// Refused calls move at that rate too. The failures that need no move or event are cheaper, and recur every second.
+constexpr std::size_t kMaxFailuresPerRound = 512;
+// An engine may take 500 ms to find that its disk stalls, and a proxy waits 2 s for the reply.
+constexpr Duration kRecordingSearchTimeout = 900ms;
 // An engine has accepted or refused a drained call within this time.
 constexpr Duration kDrainSourceRetention = 10s;
 constexpr int kSlotPrefetchDistance = 2 * kPrefetchDistance;
@@ -264,19 +268,30 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
   placement::CapacityPlan plan(engines);
   std::map<std::string, std::vector<placement::Move>> moves_by_engine_name;
   std::map<EngineIndex, std::uint64_t> returned_loads;
-  while (const std::optional<FailureQueue::Failure> failure = failures_.take_failure()) {
+  for (std::size_t count = 0, action_count = 0; count < kMaxFailuresPerRound && action_count < kDrainBatchSize;
+       ++count) {
+    const std::optional<FailureQueue::Failure> failure = failures_.take_failure();
+    if (!failure) break;
     const rules::Rule* rule = failure->rule;
     const rules::Engine& engine = table.get_engine(rule->pin.engine);
     const proto::EngineRecord& record = engine.record;
     const bool is_repeated = refusals_.is_final(*rule);
     RefusalHistory::Entry& history = refusals_.record_refusal(*rule, engine, failure->reason, now);
-    const auto get_severity = [&](EngineIndex index) { return refusals_.get_severity(table.get_engine(index), *rule); };
+    const bool has_audio = is_recording_error(failure->reason);
+    const bool is_search_overdue = has_audio && now >= history.first_refusal_time + kRecordingSearchTimeout &&
+                                   table.find_undo_record(rule->get_first_slot()) != nullptr;
+    const auto get_severity = [&](EngineIndex index) {
+      const rules::Engine& other = table.get_engine(index);
+      const bool cannot_record = has_audio && (is_search_overdue || failures_.fails_recordings(other));
+      return std::max(history.get_severity(other),
+                      cannot_record ? RefusalHistory::Severity::no_recording : RefusalHistory::Severity::none);
+    };
     const auto is_untried = [&](EngineIndex index) { return get_severity(index) == RefusalHistory::Severity::none; };
     const auto is_better = [&](EngineIndex index) { return get_severity(index) < get_severity(rule->pin.engine); };
     auto allocation = plan.assign_calls(rule->cost, 1, is_untried);
     if (!allocation) allocation = plan.assign_calls(rule->cost, 1, is_better);
     const rules::Engine* source = find_drain_source(*rule);
-    const bool stays_silent = is_repeated && !is_recording_error(failure->reason);
+    const bool stays_silent = is_repeated && !has_audio;
     const auto is_fallback = [&](const rules::Engine& other) {
       return (&other == source || stays_silent) && other.record.is_up() && other.is_emptying() &&
              is_better(other.get_index()) &&
@@ -292,7 +307,10 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
       moves_by_engine_name[record.name()].push_back({rule, fallback->get_index()});
     } else if (!std::exchange(history.is_reported, true)) {
       report_call_event(Event::Type::call_failed, *rule, failure->reason);
+    } else {
+      continue;
     }
+    ++action_count;
   }
   for (const auto& [name, moves] : moves_by_engine_name) {
     const std::size_t call_count = execute_moves(moves, now);

@@ -114,7 +114,7 @@ class EngineSupervisor {
   TokenGenerator& tokens_;
   placement::HealthMonitor health_;
   placement::CallIsolator isolator_{state_.get_table()};
-  FailureQueue failures_{state_.get_table(), sessions_};
+  FailureQueue failures_{state_, sessions_};
   RefusalHistory refusals_;
   EngineLosses losses_;
   // Until then an engine that is down may be about to return.

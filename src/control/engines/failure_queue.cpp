@@ -2,10 +2,14 @@
 
 #include <absl/strings/ascii.h>
 
+#include "control/engines/refusal_history.hpp"
+
 namespace pomona::control {
 namespace {
 
 constexpr std::size_t kMaxFailureReasonSize = 200;
+// Above twice the interval at which an engine repeats a SessionFailure.
+constexpr GroupTime kRecordingErrorLifetime = 2500ms;
 
 }  // namespace
 
@@ -17,19 +21,33 @@ void FailureQueue::add_failure(const proto::SessionFailure& report) {
   if (!sessions_.has_receipt(rule->pin.engine, rule->revision)) return;
   std::string reason = report.reason().substr(0, kMaxFailureReasonSize);
   std::ranges::replace_if(reason, std::not_fn(absl::ascii_isprint), '?');
-  entries_[rule->get_first_slot()] = {rule->pin, rule->version, std::move(reason)};
+  const bool has_audio = is_recording_error(reason);
+  if (has_audio) {
+    recording_errors_.at(to_underlying(rule->pin.engine)) = {table_.get_engine(rule->pin.engine).record.incarnation(),
+                                                             state_.get_time()};
+  }
+  const LegSlot slot = rule->get_first_slot();
+  const bool can_wait = has_audio && table_.find_undo_record(slot) == nullptr;
+  entries_.erase({!can_wait, slot});
+  entries_[{can_wait, slot}] = {rule->pin, rule->version, std::move(reason)};
 }
 
 std::optional<FailureQueue::Failure> FailureQueue::take_failure() {
   while (!entries_.empty()) {
     const auto node = entries_.extract(entries_.begin());
     Entry& entry = node.mapped();
-    const rules::Rule* rule = table_.find_rule(node.key());
+    const rules::Rule* rule = table_.find_rule(node.key().second);
     if (rule != nullptr && rule->pin == entry.pin && rule->version == entry.version) {
       return Failure{rule, std::move(entry.reason)};
     }
   }
   return std::nullopt;
+}
+
+bool FailureQueue::fails_recordings(const rules::Engine& engine) const {
+  const RecordingError& error = recording_errors_.at(engine.record.index());
+  return error.engine_incarnation == engine.record.incarnation() &&
+         state_.get_time() < error.time + kRecordingErrorLifetime;
 }
 
 }  // namespace pomona::control

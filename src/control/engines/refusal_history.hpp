@@ -36,12 +36,19 @@ class RefusalHistory {
     rules::Pin pin;
     std::string reason;
     TimePoint last_refusal_time;
+    TimePoint first_refusal_time;
+
+    Severity get_severity(const rules::Engine& engine) const {
+      const auto refusal = refusals.find(engine.record.incarnation());
+      return refusal == refusals.end() ? Severity::none : refusal->second.severity;
+    }
   };
 
   // Records a refusal of the present version of `rule`. The result is valid until remove_old_entries.
   Entry& record_refusal(const rules::Rule& rule, const rules::Engine& engine, const std::string& reason,
                         TimePoint now) {
     Entry& entry = entries_[make_key(rule)];
+    if (entry.refusals.empty()) entry.first_refusal_time = now;
     entry.pin = rule.pin;
     entry.reason = reason;
     entry.has_returned = false;
@@ -62,9 +69,7 @@ class RefusalHistory {
 
   Severity get_severity(const rules::Engine& engine, const rules::Rule& rule) const {
     const auto entry = entries_.find(make_key(rule));
-    if (entry == entries_.end()) return Severity::none;
-    const auto refusal = entry->second.refusals.find(engine.record.incarnation());
-    return refusal == entry->second.refusals.end() ? Severity::none : refusal->second.severity;
+    return entry == entries_.end() ? Severity::none : entry->second.get_severity(engine);
   }
 
   // Returns whether `rule` has stayed on the engine that refused it last, because no other was left to try.

@@ -33,9 +33,12 @@ bool is_earlier_failure(const proto::UndoRecord& undo, std::string_view reason) 
 // Returns whether the change that has resulted in `rule` asks only that an engine pauses or stops the recording.
 bool only_ends_recording(const proto::UndoRecord& undo, const rules::Rule& rule) {
   proto::Call previous;
-  if (!previous.ParseFromString(undo.previous_call()) || !previous.service().record()) return false;
-  previous.mutable_service()->set_record(false);
+  if (!previous.ParseFromString(undo.previous_call())) return false;
+  if (!previous.service().record() && !previous.controls().pauses_recording()) return false;
   const proto::Call next = rules::parse_call(rule.call);
+  previous.mutable_service()->set_record(false);
+  // They hold the recording's metadata, which ends with it.
+  previous.mutable_service()->set_engine_parameters(next.service().engine_parameters());
   return serialize_media_settings(previous) == serialize_media_settings(next) && !adds_media(previous, next);
 }
 
