@@ -148,7 +148,8 @@ Result<CommandResult> CallSession::apply_command(const Command& command, sdp::De
   proto::Dialog* dialog = event->sender.dialog;
   CommandResult result{.warning = event->warning};
   // A proxy sends its options with each copy of a message too, which must not undo a later command.
-  if (description != nullptr ? !is_repetition(*event, action) : !command.has_sdp()) {
+  repeats_description_ = description != nullptr && is_repetition(*event, action);
+  if (description != nullptr ? !repeats_description_ : !command.has_sdp()) {
     const Options changed_options = history_.add_options(command.options);
     apply_options(is_first_description(*event, action) ? command.options : changed_options);
   }

@@ -44,6 +44,8 @@ class CallSession {
   control::EndpointClaims get_endpoint_claims() const { return claims_; }
   // Whether the command's SDP is known to be the first of its dialog, or may replace that.
   bool adds_party() const { return adds_party_; }
+  // Whether the command's SDP belongs to a completed exchange, even if apply_command has failed.
+  bool repeats_description() const { return repeats_description_; }
   // Since the Unix epoch.
   std::chrono::seconds get_creation_time() const { return std::chrono::seconds(state_.creation_time_s()); }
   Duration get_last_signal_time() const { return std::chrono::milliseconds(state_.last_signal_time_ms()); }
@@ -114,6 +116,7 @@ class CallSession {
   control::EndpointClaims claims_{};
   std::optional<proto::Call> offered_call_;
   bool adds_party_ = false;
+  bool repeats_description_ = false;
   // The command is a delete that keeps the call, although it may have been meant to end it.
   bool may_have_ended_ = false;
   Duration age_{};

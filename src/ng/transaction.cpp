@@ -128,9 +128,11 @@ std::optional<Transaction::Step> Transaction::handle_unknown_call() {
 Transaction::Step Transaction::execute_description(CallSession&& session, const control::CallRecord* record) {
   Result<sdp::Description> description =
       sdp::parse_description(command_.sdp, get_forwarded_codecs(session.get_answered_offer(command_)));
-  if (!description) return refuse_description("Failed to parse SDP: " + description.error());
-  description_ = std::move(*description);
+  // An SDP without streams still shows which message this is.
+  description_ = description ? std::move(*description) : sdp::Description{.text = command_.sdp};
   Result<CommandResult> result = session.apply_command(command_, &description_, admits_opaque_streams_);
+  is_repetition_ = command_.has_sip_keys() && session.repeats_description();
+  if (!description) return refuse_description("Failed to parse SDP: " + description.error());
   if (!result) return refuse_description(result.error());
   forwarded_ = std::move(result->forwarded);
   return write_call(std::move(session), record);
@@ -169,6 +171,13 @@ Transaction::Step Transaction::execute_media_command(CallSession&& session, cons
 
 // Without the SIP keys, a re-offer is recorded as refused, or the delete for its rejection would end the call.
 bool Transaction::records_refusal() const {
+  // A proxy would end the call if a copy were refused for good. The receiver of a 2xx, ACK or PRACK needs the message,
+  // and ignores its declined SDP. That of any other message might apply it.
+  if (is_repetition_) {
+    const SipKeys& sip = command_.sip;
+    const bool is_acknowledgment = sip.method == SipKeys::Method::ack || sip.method == SipKeys::Method::prack;
+    return !command_.options.expects_refusal && (sip.is_response ? sip.status_code >= 200U : is_acknowledgment);
+  }
   if (command_.has_sip_keys()) return command_.has_sdp() && command_.options.expects_refusal;
   return command_.type == Type::offer && !command_.is_initial_offer();
 }
@@ -183,7 +192,7 @@ Transaction::Step Transaction::refuse_description(const std::string& cause) {
 }
 
 Reply Transaction::make_refused_reply(std::string_view cause) const {
-  if (!command_.options.expects_refusal) return make_error_reply(cause);
+  if (!command_.options.expects_refusal && !is_repetition_) return make_error_reply(cause);
   Reply reply = make_reply("ok", "sdp", make_declined_sdp(command_.sdp));
   reply.get_object()["warning"] = cause;
   return reply;

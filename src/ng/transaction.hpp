@@ -62,6 +62,8 @@ class Transaction {
   bool is_group_full_ = false;
   // From the latest read.
   bool admits_opaque_streams_ = false;
+  // Likewise: the SIP keys show that the SDP belongs to a completed exchange.
+  bool is_repetition_ = false;
   int attempt_count_ = 0;
   // Why the update of a first offer was refused. That stands if the next read still finds the call.
   std::optional<std::string> update_refusal_;

@@ -373,7 +373,8 @@ TEST_F(SipKeys, AckIsRefusedIfTheStoredCalleeSendsNoVoiceCodec) {
       sdp::to_proto(sdp::CodecInfo{"telephone-event", 96, 8000});
   call.set_signaling_state(state.SerializeAsString());
   backend.submit_request(control::UpdateCall{call, get_version()}, [](const control::Response&) {});
-  EXPECT_THAT(get_sdp(forward(invite_.make_response(200, "", "b").make_ack(invite_.sdp))), HasSubstr("no voice codec"));
+  const Dictionary reply = forward(invite_.make_response(200, "", "b").make_ack(invite_.sdp));
+  EXPECT_THAT(boost::json::serialize(reply), HasSubstr("no voice codec"));
 }
 
 TEST_F(SipKeys, FirstOfManyForksWithManyFormatsAcceptsWithoutSdp) {
@@ -440,6 +441,24 @@ TEST_F(SipKeys, NewOfferStartsAStoppedRecording) {
   send_command("stop recording");
   forward(make_request("INVITE", 2, invite_.sdp), {"record-call"});
   EXPECT_TRUE(backend.get_call(call_id).service().record());
+}
+
+TEST_F(SipKeys, CopyThatTheLaterStateRulesOutIsNotRefusedForGood) {
+  backend.allow_direct_calls();
+  const std::string no_streams = "v=0\r\no=- 1 1 IN IP4 198.18.0.10\r\ns=-\r\nt=0 0\r\n";
+  const SipMessage invite = make_request("INVITE", 1, no_streams, "a", "");
+  const SipMessage response = invite.make_response(200, no_streams, "b");
+  const SipMessage reinvite = make_request("INVITE", 2, make_sdp(4000));
+  for (const SipMessage& message : {invite, response, reinvite, reinvite.make_response(200, make_sdp(5000))})
+    forward(message);
+  for (const SipMessage& copy : {response, response.make_ack("malformed")}) {
+    EXPECT_THAT(get_sdp(forward(copy)), HasSubstr("m=audio 0 "));
+    EXPECT_EQ(forward(copy, {"expect-refusal"}).at("result"), "error");
+  }
+  const SipMessage provisional = invite.make_response(183, "malformed", "b");
+  EXPECT_EQ(forward(provisional).at("result"), "error");
+  EXPECT_EQ(forward(provisional, {"expect-refusal"}).at("result"), "error");
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
 }
 
 }  // namespace
