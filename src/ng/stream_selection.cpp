@@ -28,9 +28,12 @@ Result<proto::Media> read_usable_stream(const Description& description, std::uin
 }
 
 // Replaces description.audio, which is the first plain audio, if the streams that are carried now call for that.
-void select_offered_audio(Description& description, const Legs& legs) {
+void select_offered_audio(Description& description, const Legs& legs, const OpaqueRestrictions& restrictions) {
+  // A line that has carried a fax or SRTP is new audio.
   const auto is_carried_opaquely = [&](const proto::Media& audio) {
-    return find_current_pair(legs, audio.line_index()).value_or(0) != 0;
+    const int pair_index = static_cast<int>(find_current_pair(legs, audio.line_index()).value_or(0));
+    return pair_index != 0 && restrictions.audio.empty() && is_opaque_audio(legs[2 * pair_index]) &&
+           !sdp::is_srtp(legs[2 * pair_index].opaque().protocol());
   };
   if (!legs.empty() && find_current_pair(legs, legs[0].line_index()) == 0U) {
     if (description.is_audio_line(legs[0].line_index())) return;
@@ -173,7 +176,7 @@ Result<> select_offered_streams(Description& description, const Legs& current_le
   if (description.get_line_count() == 0 &&
       (!restrictions.any_stream.empty() || std::ranges::any_of(current_legs, &proto::Leg::has_remote)))
     return make_error("sdp: it has no m= line");
-  if (description.get_line_count() > 1) select_offered_audio(description, current_legs);
+  if (description.get_line_count() > 1) select_offered_audio(description, current_legs, restrictions);
   std::optional<std::string> error;
   bool has_declined_audio = false;
   for (std::uint32_t index = 0; index < description.get_line_count(); ++index) {

@@ -243,5 +243,21 @@ TEST_P(OpaqueStream, DeclinedPlainAudioIsNotTheCallsAudio) {
   EXPECT_EQ(send_command("block media", {}, "", {{"address", "198.18.0.10"}}).at("result"), "ok");
 }
 
+TEST_P(OpaqueStream, AudioOnTheLineOfAFaxOrOfSrtpIsPlain) {
+  for (const auto& [stream, first_flag] : {std::pair<std::string, const char*>{" udptl t38", "record-call"},
+                                           {" udptl t38", ""},
+                                           {" RTP/SAVP 0;" + kKey, ""}}) {
+    call_id += 'x';
+    cseq = 0;
+    const std::string type = stream.ends_with("t38") ? "m=image " : "m=audio ";
+    const std::string unused_line = ";m=audio 0 RTP/AVP 0";
+    exchange_streams("a", type + "4000" + stream + ";m=audio 4002 RTP/AVP 0", type + "5000" + stream + unused_line,
+                     {first_flag});
+    ASSERT_THAT(list_pairs(), ElementsAre("rtp 0 0", HasSubstr(" 4000 5000")));
+    exchange_streams("a", "m=audio 4000 RTP/AVP 0" + unused_line, "m=audio 5000 RTP/AVP 0" + unused_line);
+    EXPECT_THAT(list_pairs(), ElementsAre("rtp 4000 5000", "unused 0 0")) << forwarded_offer;
+  }
+}
+
 }  // namespace
 }  // namespace pomona::test
