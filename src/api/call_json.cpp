@@ -246,11 +246,14 @@ Result<proto::Call> patch_call(proto::Call call, std::string_view body, std::opt
   json::monotonic_resource memory(buffer.data(), buffer.size());
   const Result<json::value> document = parse_json(skip_byte_order_mark(body), &memory, kMaxJsonDepth);
   if (!document) return make_error("body: {}", document.error());
+  const bool had_service = !find_payload_service(call).empty();
   std::string error;
   read_call(Field(*document, error), request_id, call);
   if (!error.empty()) return tl::make_unexpected(std::move(error));
   remove_mismatched_candidates(call);
-  return validate_call(call).map([&] { return std::move(call); });
+  return validate_call(call).and_then([&] { return had_service ? Result<>() : validate_service_start(call); }).map([&] {
+    return std::move(call);
+  });
 }
 
 json::object format_call_summary(const control::CallRecord& record) {

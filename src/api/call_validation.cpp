@@ -7,6 +7,7 @@
 #include "api/media_commands.hpp"
 #include "common/call_legs.hpp"
 #include "common/payload_formats.hpp"
+#include "proto/signaling.pb.h"
 #include "rules/call_description.hpp"
 #include "sdp/proto_conversion.hpp"
 
@@ -117,6 +118,13 @@ std::string_view find_payload_service(const proto::Call& call) {
   const bool blocks_digits =
       call.has_controls() && (get_effective_blocks(call, 0).dtmf() || get_effective_blocks(call, 1).dtmf());
   return blocks_digits ? "blocking DTMF" : "";
+}
+
+Result<> validate_service_start(const proto::Call& call) {
+  const std::string_view service = find_payload_service(call);
+  proto::SignalingState state;
+  if (service.empty() || !state.ParseFromString(call.signaling_state()) || !state.awaits_opaque_audio()) return {};
+  return make_error("service: {} is impossible until the final answer to an offer with SRTP or further audio", service);
 }
 
 bool is_first_stream_opaque(const proto::Call& call) {

@@ -19,6 +19,9 @@ Result<> validate_remote(Endpoint remote);
 // Names a service of `call` that must read all of its audio, or returns an empty string.
 std::string_view find_payload_service(const proto::Call& call);
 
+// For a call that had no such service. It fails if the service could get the answer to a forwarded offer refused.
+Result<> validate_service_start(const proto::Call& call);
+
 // The first pair of legs does not count if an answer has declined it and accepted another.
 bool is_first_stream_opaque(const proto::Call& call);
 

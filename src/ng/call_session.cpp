@@ -256,6 +256,12 @@ Result<proto::Call> CallSession::build_call(bool is_tentative) && {
     set_offered_endpoint(call_, index, dialog.is_connected() ? find_pending_offer(dialog, index) : nullptr);
   }
   api::remove_mismatched_candidates(call_);
+  const bool has_established_dialog = is_established({state_, call_.is_ringing()});
+  state_.set_awaits_opaque_audio(dialogs_.has_dialog([&](const proto::Dialog& other) {
+    const bool may_connect = has_established_dialog ? other.is_connected() || is_accepted(other) || is_joining(other)
+                                                    : other.role() != proto::Dialog::REPLACED;
+    return may_connect && awaits_opaque_audio(other, call_.is_ringing());
+  }));
   call_.set_liveness(get_liveness(is_tentative));
   state_.set_last_signal_time_ms(age_ / 1ms);
   const auto exceeds_limits = [this](std::size_t max_size) {

@@ -89,6 +89,31 @@ bool revise_answered_legs(Legs& legs, const sdp::Streams& answer, int answerer_i
   return is_changed;
 }
 
+bool awaits_opaque_audio(const proto::Dialog& dialog, bool is_ringing) {
+  const auto has_opaque_audio = [](const proto::Offer& offer) {
+    return offer.forwards_keys() || std::ranges::any_of(offer.opaque_media(), [](const proto::Media& stream) {
+             return stream.opaque().media_type() == "audio";
+           });
+  };
+  const auto is_open_request = [&](const proto::Request& request) {
+    using proto::Request;
+    const Request::Phase phase = request.phase();
+    // Another fork can answer a first INVITE that an UPDATE has superseded in this dialog.
+    return has_opaque_audio(request.offer()) &&
+           (phase == Request::OFFERED || phase == Request::EARLY_ANSWERED || phase == Request::LATE_OFFERED ||
+            phase == Request::LATE_ACCEPTED || (phase == Request::SUPERSEDED && is_ringing));
+  };
+  const auto has_open_offer = [&](const proto::Party& party) {
+    using proto::OfferTransaction;
+    const OfferTransaction::State state = party.transaction().state();
+    return has_opaque_audio(party.transaction().offer()) &&
+           (state == OfferTransaction::INITIAL || state == OfferTransaction::PENDING ||
+            (state == OfferTransaction::ANSWERED && is_ringing));
+  };
+  return std::ranges::any_of(dialog.requests(), is_open_request) ||
+         std::ranges::any_of(dialog.parties(), has_open_offer);
+}
+
 void stop_playing_if_opaque(proto::Call& call) {
   if (!call.has_controls() || !api::is_first_stream_opaque(call)) return;
   for (proto::LegControls& leg : *call.mutable_controls()->mutable_legs()) {

@@ -18,6 +18,9 @@ void assign_answered_legs(Legs& legs, const proto::Offer& offer, const sdp::Stre
 // Moves the answerer's legs of those streams that are opaque already. Returns whether one has changed.
 bool revise_answered_legs(Legs& legs, const sdp::Streams& answer, int answerer_index);
 
+// Returns whether an offer of `dialog` can still get an answer that makes audio opaque.
+bool awaits_opaque_audio(const proto::Dialog& dialog, bool is_ringing);
+
 // Ends the playbacks and queued digits of `call` if its first stream is opaque.
 void stop_playing_if_opaque(proto::Call& call);
 

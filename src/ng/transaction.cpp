@@ -1,5 +1,6 @@
 #include "ng/transaction.hpp"
 
+#include "api/call_validation.hpp"
 #include "api/media_commands.hpp"
 #include "ng/declined_sdp.hpp"
 #include "ng/media_commands.hpp"
@@ -91,6 +92,8 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
     return make_error_reply(fmt::format("call-id: {:?} belongs to a call of the HTTP API", command_.call_id));
   }
   if (command_.has_sdp() && !options.refusal) return execute_description(std::move(session), record);
+  may_start_service_ = (command_.is_media_command() || command_.is_recording_command()) &&
+                       api::find_payload_service(session.get_call()).empty();
   if (command_.is_media_command() || command_.is_recording_command()) session.apply_options(options);
   if (command_.is_media_command()) return execute_media_command(std::move(session), *record);
   if (command_.is_recording_command()) {
@@ -207,6 +210,8 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   const bool is_refused = command_.has_sdp() && command_.options.refusal;
   Result<proto::Call> call = std::move(session).build_call(command_.options.is_tentative && !is_refused);
   if (!call) return refuse_description(call.error());
+  if (const Result<> result = may_start_service_ ? api::validate_service_start(*call) : Result<>(); !result)
+    return make_error_reply(result.error());
   phase_ = record == nullptr ? Phase::creating : Phase::updating;
   if (record == nullptr) {
     // The group remembers the fingerprint of a refused setup, and would repeat that refusal without a new decision.

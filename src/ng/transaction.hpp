@@ -64,6 +64,8 @@ class Transaction {
   bool admits_opaque_streams_ = false;
   // Likewise: the SIP keys show that the SDP belongs to a completed exchange.
   bool is_repetition_ = false;
+  // Likewise: the call has no service that needs its payload, and this is a media or recording command.
+  bool may_start_service_ = false;
   int attempt_count_ = 0;
   // Why the update of a first offer was refused. That stands if the next read still finds the call.
   std::optional<std::string> update_refusal_;

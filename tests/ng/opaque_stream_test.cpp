@@ -259,5 +259,27 @@ TEST_P(OpaqueStream, AudioOnTheLineOfAFaxOrOfSrtpIsPlain) {
   }
 }
 
+TEST_P(OpaqueStream, ServiceCannotStartWhileAnAnswerMayChooseSrtp) {
+  const auto expect_refusals = [&] {
+    for (const char* name : {"start recording", "block DTMF"})
+      EXPECT_THAT(get_sdp(send_command(name)), HasSubstr("until the final answer")) << name;
+    EXPECT_FALSE(api::patch_call(backend.get_call(call_id), R"({"route": "engine"})"));
+  };
+  const std::string offer = make_stream_sdp("m=audio 4000 RTP/AVP 0;" + kKey);
+  const std::string plain_answer = make_stream_sdp("m=audio 5000 RTP/AVP 0");
+  send_invite("a", offer, {"provisional"});
+  expect_refusals();
+  send_response(183, make_stream_sdp("m=audio 6000 RTP/AVP 0"), "c");
+  expect_refusals();
+  send_response(200, plain_answer);
+  EXPECT_EQ(send_command("start recording").at("result"), "ok");
+  send_command("stop recording");
+
+  send_invite("a", offer);
+  expect_refusals();
+  send_response(488);
+  EXPECT_EQ(send_command("start recording").at("result"), "ok");
+}
+
 }  // namespace
 }  // namespace pomona::test
