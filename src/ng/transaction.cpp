@@ -216,7 +216,7 @@ Transaction::Step Transaction::write_call(CallSession&& session, const control::
   if (record == nullptr) {
     // The group remembers the fingerprint of a refused setup, and would repeat that refusal without a new decision.
     return control::CreateCall{*call, is_group_full_ ? control::Fingerprint::none : fingerprint_, get_dialog_key(),
-                               get_early_dialog_key(), compute_call_key(command_.call_id)};
+                               get_early_dialog_key(), get_call_key()};
   }
   return control::UpdateCall{*call,          record->version,         claims,     write_fingerprint_,
                              kWaitsForDrain, std::move(offered_call), dialog_keys};
@@ -229,6 +229,14 @@ std::uint64_t Transaction::get_dialog_key() const {
   }
   if (keys.from_tag.empty() || keys.to_tag.empty()) return 0;
   return compute_dialog_key(command_.call_id, keys.from_tag, keys.to_tag);
+}
+
+std::uint64_t Transaction::get_call_key() const {
+  // The end of one INVITE says nothing about the next one, which follows a challenge, for example.
+  const bool may_be_first_invite =
+      command_.sip.method == SipKeys::Method::invite && (command_.is_initial_offer() || command_.sip.is_response);
+  return may_be_first_invite ? compute_invite_key(command_.call_id, command_.get_header_keys(), *command_.sip.cseq)
+                             : compute_call_key(command_.call_id);
 }
 
 std::array<std::uint64_t, 2> Transaction::list_new_party_keys() const {

@@ -47,6 +47,8 @@ class Transaction {
   std::uint64_t get_early_dialog_key() const;
   // Likewise, for a new dialog of an existing call.
   std::array<std::uint64_t, 2> list_new_party_keys() const;
+  // Returns the tombstone key that shows that the offer which creates the call may be a copy.
+  std::uint64_t get_call_key() const;
   Step delete_call(Reply reply, std::vector<std::uint64_t> tombstone_keys);
   Step handle_write(const control::Response& response);
   Reply make_description_reply(const control::CallRecord& record);

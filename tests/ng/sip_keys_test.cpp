@@ -461,5 +461,30 @@ TEST_F(SipKeys, CopyThatTheLaterStateRulesOutIsNotRefusedForGood) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
 }
 
+TEST_F(SipKeys, InviteAfterAChallengeTakesItsEndpoint) {
+  const SipMessage late_offer = make_request("INVITE", 2, "", "a", "").make_response(200, make_sdp(5000), "b");
+  for (const SipMessage& offer : {late_offer, make_request("INVITE", 2, make_sdp(5000), "a", "")}) {
+    start_newer_call(5000);
+    call_id += 'x';
+    const SipMessage challenge = invite_.make_response(407, "", "proxy");
+    if (offer.status_code == 0) forward(invite_);
+    for (const SipMessage& message : {challenge, challenge.make_ack(), offer}) forward(message);
+    EXPECT_FALSE(is_detached(call_id, 0));
+    EXPECT_TRUE(is_detached("newer", 0));
+    send_command("delete");
+    backend.submit_request(control::DeleteCall{"newer"}, [](const control::Response&) {});
+    backend.advance_time(1min);
+  }
+}
+
+TEST_F(SipKeys, CopyOfAFailedInviteTakesNoEndpoint) {
+  forward(invite_);
+  send_with_sip_keys(*this, "delete", invite_);
+  ASSERT_THAT(get_remote_ports(), IsEmpty());
+  start_newer_call(4000);
+  forward(invite_);
+  EXPECT_FALSE(is_detached("newer", 0));
+}
+
 }  // namespace
 }  // namespace pomona::test
