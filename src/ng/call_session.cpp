@@ -149,8 +149,8 @@ Result<CommandResult> CallSession::apply_command(const Command& command, sdp::De
   CommandResult result{.warning = event->warning};
   // A proxy sends its options with each copy of a message too, which must not undo a later command.
   repeats_description_ = description != nullptr && is_repetition(*event, action);
-  if (description != nullptr ? !repeats_description_ : !command.has_sdp()) {
-    const Options changed_options = history_.add_options(command.options);
+  if (description != nullptr || !command.has_sdp()) {
+    const Options changed_options = history_.add_options(command.options, repeats_description_);
     apply_options(is_first_description(*event, action) ? command.options : changed_options);
   }
   if (description != nullptr) {

@@ -41,13 +41,13 @@ bool SignalingHistory::add_description(std::string_view sender_tag, std::string_
   return add_hash(*state_.mutable_description_hashes(), hash_fields({sender_tag, receiver_tag, sdp}));
 }
 
-Options SignalingHistory::add_options(Options options) {
+Options SignalingHistory::add_options(Options options, bool is_repetition) {
   auto& hashes = *state_.mutable_option_hashes();
   const auto add_option = [&]<typename Value>(int index, Value& option) {
     if (option == Value{}) return;
     if (hashes.size() <= index) hashes.Resize(index + 1, 0);
     const std::uint64_t hash = boost::hash<Value>()(option) + 1;
-    if (std::exchange(hashes[index], hash) == hash) option = {};
+    if ((is_repetition && hashes[index] != 0) || std::exchange(hashes[index], hash) == hash) option = {};
   };
   add_option(0, options.records);
   add_option(1, options.recording_metadata);

@@ -32,8 +32,9 @@ class SignalingHistory {
   std::vector<std::uint64_t> list_invite_keys(std::string_view call_id) const;
 
   // Records the options that concern the whole call, and returns `options` without those whose value is the last
-  // recorded one. Another command may have changed their effect since.
-  Options add_options(Options options);
+  // recorded one. Another command may have changed their effect since. A message of a completed exchange, which
+  // `is_repetition` marks, can only add an option that has no value yet.
+  Options add_options(Options options, bool is_repetition);
 
  private:
   proto::SignalingState& state_;

@@ -486,5 +486,14 @@ TEST_F(SipKeys, CopyOfAFailedInviteTakesNoEndpoint) {
   EXPECT_FALSE(is_detached("newer", 0));
 }
 
+TEST_F(SipKeys, SecondCommandForAResponseAddsAnOption) {
+  accept_call();
+  for (const bool is_copy : {false, true}) {
+    forward(invite_.make_response(200, make_sdp(5000), "b"), {"record-call"});
+    EXPECT_NE(backend.get_call(call_id).service().record(), is_copy);
+    send_command("stop recording");
+  }
+}
+
 }  // namespace
 }  // namespace pomona::test
