@@ -58,6 +58,11 @@ struct Command {
   MediaOptions media;
 
   bool is_initial_offer() const { return type == Type::offer && keys.to_tag.empty(); }
+  // A query for a first INVITE reports that the proxy sends it to a further target.
+  bool reports_further_target() const {
+    return type == Type::query && sip.method == SipKeys::Method::invite && !sip.is_response && keys.to_tag.empty() &&
+           !options.is_probe;
+  }
   bool has_sdp() const { return type == Type::offer || type == Type::answer; }
   bool is_media_command() const { return type >= Type::play_media; }
   bool is_recording_command() const { return type >= Type::start_recording && type <= Type::pause_recording; }

@@ -40,6 +40,7 @@ class SipEventReader {
     if (command_.has_sdp() && message_ == SipMessage::failure) {
       return make_error("sip-code: the SDP of a {} response is no offer or answer", *command_.sip.status_code);
     }
+    if (command_.reports_further_target()) return SipEvent{.needs_write = release_failed_tags()};
     adopt_first_invite();
     adopt_pending_offer();
     if (message_ == SipMessage::failure) return read_failure();
@@ -201,6 +202,17 @@ class SipEventReader {
     });
   }
 
+  // The proxy tries the next target, which may use the tag of the previous one. Returns whether the call has changed.
+  bool release_failed_tags() {
+    bool is_changed = false;
+    for (proto::EndedDialog& ended : *call_.signaling.mutable_ended_dialogs()) {
+      if (!ended.has_failed_cseq() || ended.via_branch() != keys_.via_branch || ended.is_reusable()) continue;
+      ended.set_is_reusable(true);
+      is_changed = true;
+    }
+    return is_changed;
+  }
+
   // Selects the dialog that keeps the offer of a first INVITE until the next fork responds.
   Result<DialogMatch> select_fork() {
     if (method_ != Method::invite || message_ != SipMessage::request)
@@ -209,10 +221,7 @@ class SipEventReader {
     const auto source = find_source();
     if (source && has_own_branch(*source) && (source->get_to_party().tag().empty() || is_established(call_)))
       return *source;
-    // The proxy tries the next target, which may use the tag of the previous one.
-    for (proto::EndedDialog& ended : *call_.signaling.mutable_ended_dialogs()) {
-      if (ended.has_failed_cseq() && ended.via_branch() == keys_.via_branch) ended.set_is_reusable(true);
-    }
+    release_failed_tags();
     return source && has_own_branch(*source) ? dialogs_.add_sibling(*source) : add_first_invite(keys_);
   }
 

@@ -86,7 +86,7 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
                             : CallSession(command_.call_id, std::chrono::floor<std::chrono::seconds>(now_));
   const bool reports_response =
       command_.has_sip_keys() ? command_.sip.is_response : options.is_final || options.is_provisional;
-  if (command_.type == Type::query && !reports_response && !options.is_probe)
+  if (command_.type == Type::query && !reports_response && !command_.reports_further_target() && !options.is_probe)
     return make_statistics_reply(session, *record);
   if (record != nullptr && session.get_connected_dialog() == nullptr) {
     return make_error_reply(fmt::format("call-id: {:?} belongs to a call of the HTTP API", command_.call_id));
@@ -115,7 +115,8 @@ std::optional<Transaction::Step> Transaction::handle_unknown_call() {
     return delete_call(make_unknown_delete_reply(command_), {});
   }
   if (command_.type == Type::query && options.is_probe) return make_reply("ok");
-  if (command_.type == Type::query && command_.has_sip_keys() && command_.sip.is_response && !options.is_fatal) {
+  const bool is_report = command_.has_sip_keys() && (command_.sip.is_response || command_.reports_further_target());
+  if (command_.type == Type::query && is_report && !options.is_fatal) {
     return make_reply("ok", "warning", kUnknownCallReason);
   }
   if (command_.type != Type::offer)

@@ -495,5 +495,16 @@ TEST_F(SipKeys, SecondCommandForAResponseAddsAnOption) {
   }
 }
 
+TEST_F(SipKeys, FurtherTargetMayKeepTheTagOfTheFailedOne) {
+  forward(invite_);
+  forward(invite_.make_response(503, "", "b"));
+  const SipMessage early_answer = invite_.make_response(183, make_sdp(5000), "b");
+  EXPECT_EQ(forward(early_answer).at("result"), "error");
+  EXPECT_EQ(send_with_sip_keys(*this, "query", invite_without_sdp_).at("result"), "ok");
+  forward(early_answer);
+  forward(invite_.make_response(200, "", "b"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
 }  // namespace
 }  // namespace pomona::test

@@ -82,6 +82,29 @@ def test_refused_early_answer_and_a_final_response_without_sdp(cluster: Cluster)
     check_call_ends(cluster, caller, callee)
 
 
+@pytest.mark.parametrize("overtaking_count", [0, 1, 2])
+def test_final_response_without_sdp_overtakes_a_refused_early_answer(cluster: Cluster, overtaking_count: int) -> None:
+    """The 183 races with the 200, follows it, or follows the ACK too."""
+    caller, callee = start_call(cluster)
+    request = callee.request
+    refused_sdp = make_refused_sdp(callee)
+
+    def send_early_answer(step: int) -> None:
+        if step == overtaking_count:
+            callee.request = request
+            callee.send_response(183, refused_sdp)
+
+    send_early_answer(0)
+    callee.send_response(200)
+    caller.receive_response(200)
+    send_early_answer(1)
+    caller.send_request("ACK")
+    if overtaking_count == 2:
+        callee.receive_request("ACK")
+    send_early_answer(2)
+    check_call_ends(cluster, caller, callee)
+
+
 def test_late_copy_of_a_refused_early_answer_keeps_the_call(cluster: Cluster) -> None:
     caller, callee = Phone(cluster), Phone(cluster)
     caller.start_call(callee.make_uri())
