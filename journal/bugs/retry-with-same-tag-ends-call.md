@@ -10,4 +10,4 @@
 
 **Cost.** One ng command per further branch. A copy of the 503 that arrives after the retry still ends that tag, because the commands carry the caller's branch and not the proxy's.
 
-**Tests.** `SipKeys.FurtherTargetMayKeepTheTagOfTheFailedOne`, `test_sip_refusals.py::test_retried_callee_keeps_its_tag`.
+**Tests.** `SipKeys.FurtherTargetMayKeepTheTagOfTheFailedOne`, `test_sip_stock_config.py::test_retried_callee_keeps_its_tag`.

@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "api/call_validation.hpp"
+#include "common/keyed_hash.hpp"
 #include "common/text.hpp"
 #include "ng/bencode.hpp"
 #include "ng/name_table.hpp"
@@ -58,6 +59,12 @@ Result<> read_sip_code(std::string_view text, SipKeys& sip) {
   return make_error("sip-code: {:?} is not an integer from 100 to 699", text.substr(0, 40));
 }
 
+Result<> read_fork_branch(std::string_view text, SipKeys& sip) {
+  static const KeyedHash hash("", "fork-branch");
+  sip.fork_hash = hash.compute_tag(to_bytes(text));
+  return {};
+}
+
 Result<> read_sip_message_type(std::string_view text, SipKeys& sip) {
   if (normalize_name(text) == "sip-reply") sip.is_response = true;
   return {};
@@ -67,6 +74,7 @@ const NameTable<Result<> (*)(std::string_view, SipKeys&)> kSipKeyReaders = {
     {"sip-method", read_sip_method},
     {"cseq", read_cseq},
     {"sip-code", read_sip_code},
+    {"fork-branch", read_fork_branch},
     {"sip-message-type", read_sip_message_type}};
 
 // A SIP key, or one of a media command, may also be a flag of the form KEY=VALUE.

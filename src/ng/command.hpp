@@ -23,6 +23,8 @@ struct SipKeys {
   Method method = Method::absent;
   std::optional<std::uint32_t> cseq;
   std::optional<std::uint32_t> status_code;
+  // Of the key fork-branch, which names the proxy's own branch in a response. 0 if it is absent.
+  std::uint64_t fork_hash = 0;
   // From status_code or the key sip-message-type.
   bool is_response = false;
 };

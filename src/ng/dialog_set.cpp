@@ -170,14 +170,25 @@ void DialogSet::keep_offer(Dialog& dialog) {
   add_sibling({&dialog, invite != nullptr ? static_cast<int>(invite->sender_index()) : get_caller_index()});
 }
 
+bool DialogSet::record_responder(const std::string& tag) {
+  const auto& tags = state_.responder_tags();
+  if (tag.empty() || tags.size() == 2 || std::ranges::count(tags, tag) > 0) return false;
+  state_.add_responder_tags(tag);
+  return true;
+}
+
 bool DialogSet::may_change_tag(const Dialog& dialog, const DialogKeys& keys) const {
   const bool is_known_tag =
       find_ended_dialog(keys) != nullptr || find_ended_dialog(keys, /*is_reusable=*/true) != nullptr;
   const bool names_other_fork = has_fork(keys.via_branch) && dialog.via_branch() != keys.via_branch;
-  return !is_known_tag && !names_other_fork && !state_.has_evicted_dialog() && !has_dialog([&](const Dialog& other) {
-    const bool has_other_branch = has_fork(keys.via_branch) && other.via_branch() != keys.via_branch;
-    return &other != &dialog && is_answered(other) && !has_other_branch;
+  const bool has_other_responder = std::ranges::any_of(state_.responder_tags(), [&](const std::string& tag) {
+    return tag != dialog.parties(1 - get_caller_index()).tag();
   });
+  return !is_known_tag && !names_other_fork && !has_other_responder && !state_.has_evicted_dialog() &&
+         !has_dialog([&](const Dialog& other) {
+           const bool has_other_branch = has_fork(keys.via_branch) && other.via_branch() != keys.via_branch;
+           return &other != &dialog && is_answered(other) && !has_other_branch;
+         });
 }
 
 bool DialogSet::has_fork(const std::string& via_branch) const {

@@ -86,6 +86,8 @@ class DialogSet {
   // Makes sure that the request that started `dialog` can be answered after that dialog has ended.
   void keep_offer(proto::Dialog& dialog);
 
+  // Takes the To tag of a 1xx without SDP to the first INVITE. Returns whether the call has changed.
+  bool record_responder(const std::string& tag);
   // Some gateways change their tag between the provisional and the final response. Returns whether a 2xx with `keys`,
   // which name no dialog, can come from no other answerer than that of `dialog`.
   bool may_change_tag(const proto::Dialog& dialog, const DialogKeys& keys) const;

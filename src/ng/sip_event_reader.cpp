@@ -46,7 +46,9 @@ class SipEventReader {
     if (message_ == SipMessage::failure) return read_failure();
     if (message_ == SipMessage::other) {
       const auto source = command_.sip.is_response && !is_delete ? find_source() : std::nullopt;
-      return SipEvent{.is_ringing = source && find_request(*source, cseq_)->is_first_invite()};
+      const bool is_ringing = source && find_request(*source, cseq_)->is_first_invite();
+      return SipEvent{.is_ringing = is_ringing,
+                      .needs_write = is_ringing && !is_established(call_) && dialogs_.record_responder(keys_.to_tag)};
     }
     const Result<DialogMatch> match = keys_.to_tag.empty() ? select_fork() : select_dialog();
     if (match) return make_event(*match);
@@ -263,10 +265,12 @@ class SipEventReader {
       });
     }
     const bool continues_dialog = !command_.has_sdp() && source.dialog->is_connected() &&
-                                  !is_accepted(*source.dialog) && dialogs_.may_change_tag(*source.dialog, keys_);
+                                  !is_accepted(*source.dialog) && dialogs_.may_change_tag(*source.dialog, keys_) &&
+                                  source.dialog->fork_hash() == command_.sip.fork_hash;
     const DialogMatch match =
         source.get_to_party().tag().empty() || continues_dialog ? source : dialogs_.add_sibling(source);
     match.get_to_party().set_tag(keys_.to_tag);
+    match.dialog->set_fork_hash(command_.sip.fork_hash);
     if (!keys_.via_branch.empty() && !match.dialog->via_branch().empty()) {
       match.dialog->set_via_branch(keys_.via_branch);
       match.dialog->mutable_requests(0)->set_via_branch(keys_.via_branch);

@@ -506,5 +506,17 @@ TEST_F(SipKeys, FurtherTargetMayKeepTheTagOfTheFailedOne) {
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
 }
 
+TEST_F(SipKeys, NewTagContinuesADialogOnlyWithoutASignOfAnotherFork) {
+  for (const auto& [ringing_tag, fork_flag, expected_port] :
+       {std::tuple("b", "fork-branch=1", 5000), {"b", "fork-branch=2", 0}, {"c", "fork-branch=1", 0}}) {
+    call_id += 'x';
+    forward(invite_);
+    forward(invite_.make_response(180, "", ringing_tag), {"fork-branch=1"});
+    forward(invite_.make_response(183, make_sdp(5000), "b"), {"fork-branch=1"});
+    forward(invite_.make_response(200, "", "c"), {fork_flag});
+    EXPECT_EQ(get_leg(1).remote().port(), expected_port) << ringing_tag << fork_flag;
+  }
+}
+
 }  // namespace
 }  // namespace pomona::test

@@ -33,11 +33,15 @@ def test_few_lines_change() -> None:
     assert sum(line.startswith("+") for line in lines) == 6
 
 
-def check_example(directory: Path, old_text: str, new_text: str) -> subprocess.CompletedProcess[str]:
+def write_example(directory: Path, old_text: str, new_text: str) -> Path:
     text = CONFIG_PATH.read_text().replace(old_text, new_text)
     (directory / "kamailio.cfg").write_text(text.replace('"pomona.cfg"', f'"{EXAMPLE_DIRECTORY}/pomona.cfg"'))
-    return subprocess.run([*KAMAILIO_COMMAND, "-c", "-f", directory / "kamailio.cfg"], capture_output=True, text=True,
-                          env={"POMONA_SECRET": SECRET})
+    return directory / "kamailio.cfg"
+
+
+def check_example(directory: Path, old_text: str, new_text: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([*KAMAILIO_COMMAND, "-c", "-f", write_example(directory, old_text, new_text)],
+                          capture_output=True, text=True, env={"POMONA_SECRET": SECRET})
 
 
 def test_proxy_does_not_start_without_a_secret(tmp_path: Path) -> None:
@@ -50,6 +54,30 @@ def test_modules_may_be_loaded_already(tmp_path: Path) -> None:
     modules = "".join(f'loadmodule "{name}.so"\n' for name in ("sdpops", "htable", "dialog", "rtpengine"))
     result = check_example(tmp_path, "include_file", modules + "include_file")
     assert result.returncode == 0, result.stderr
+
+
+@with_reference_engines
+def test_retried_callee_keeps_its_tag(shared_cluster: Cluster) -> None:
+    config_path = write_example(shared_cluster.state_directory, "route[SERVICES] {", """
+failure_route[RETRY] {
+    append_branch();
+    route(POMONA_RELAY);
+}
+route[SERVICES] {
+    t_on_failure("RETRY");""")
+    with manage_kamailio(shared_cluster, config_path):
+        caller, callee = Phone(shared_cluster), Phone(shared_cluster)
+        caller.start_call(callee.make_uri())
+        callee.receive_request("INVITE")
+        callee.send_response(503)
+        callee.receive_request("INVITE")
+        callee.send_response(183, callee.make_sdp())
+        caller.receive_response(183)
+        callee.send_response(200)
+        caller.receive_response(200)
+        caller.send_request("ACK")
+        check_audio(caller, callee)
+        end_call(shared_cluster, caller, callee)
 
 
 @with_reference_engines
