@@ -138,7 +138,7 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
     if (reply->has_crossed_guard) responses_.resume_responses(now);
     executor_->engines.handle_probe_reply(*reply, now);
   }
-  if (state_.get_command_count() >= kMaxCommandsPerEntry) append_transaction(now);
+  if (state_.is_entry_full()) append_transaction(now);
 }
 
 TimePoint Controller::poll(TimePoint now) {
@@ -422,7 +422,7 @@ void Controller::commit_deferred_mappings(TimePoint now) {
   };
   process_with_prefetch(std::span(executor_->deferred_proposals), prefetch_rule, [&](const auto& proposal) {
     commit_mapping(proposal);
-    if (state_.get_command_count() >= kMaxCommandsPerEntry) append_transaction(now);
+    if (state_.is_entry_full()) append_transaction(now);
   });
   executor_->deferred_proposals.clear();
 }

@@ -60,9 +60,6 @@ class Controller {
   const rules::RuleTable& get_table() const { return state_.get_table(); }
 
  private:
-  // Bounds the size of a log entry.
-  static constexpr std::size_t kMaxCommandsPerEntry = 4096;
-
   // Exists in the active role, once the table has the whole log.
   struct ActiveState {
     explicit ActiveState(Controller& owner);

@@ -16,7 +16,7 @@ Result<> Controller::handle_claim_datagram(Bytes body, TimePoint now) {
   if (!executor_ || replica_.is_backlogged()) return {};
   advance_time(now);
   Result<> result = active_->claims.get_node().handle_datagram(body);
-  if (state_.get_command_count() >= kMaxCommandsPerEntry) append_transaction(now);
+  if (state_.is_entry_full()) append_transaction(now);
   return result;
 }
 
@@ -25,6 +25,7 @@ void Controller::handle_candidate(const dataplane::CandidateHeard& report) {
   if (claims.handle_silent_leg(report) || active_->tentative_changes.is_reserved(report.source)) return;
   if (const auto check = select_candidate(report, config_, state_, claims)) effects_.send_to_dataplane(*check);
   if (claims.is_waiting()) claims.suspend_caller([this, report] { handle_candidate(report); });
+  if (state_.is_entry_full()) append_transaction(poll_time_);
 }
 
 void Controller::suspend_request(const WaitingRequest& request) {

@@ -37,6 +37,7 @@ Result<> Controller::dispatch_engine_message(ConnectionId connection, proto::Eng
   if (message.has_playback_report()) {
     executor_->calls.set_feature_level(assignment_.feature_level);
     executor_->calls.store_playback_report(message.playback_report());
+    if (state_.is_entry_full()) append_transaction(poll_time_);
   }
   if (message.has_session_failure()) executor_->engines.handle_session_failure(message.session_failure());
   if (message.has_receipt()) active_->sessions.handle_receipt(*sender, message.receipt());

@@ -13,7 +13,7 @@ using failover::SwitchoverPhase;
 // Requests that are waiting, uncommitted or draining. More are refused, ordinary setups first.
 constexpr std::size_t kMaxPendingRequestCount = 65536;
 constexpr std::size_t kMaxPendingRequestCountForSetup = 32768;
-// Bounds the size of a log entry.
+// Bounds the time for which the first request of a log entry waits for the others.
 constexpr std::size_t kMaxRequestsPerEntry = 128;
 // Bounds the time that waiting requests take from one round.
 constexpr std::size_t kMaxRetriesPerRound = 512;
@@ -93,7 +93,7 @@ bool Controller::try_request(const WaitingRequest& request, TimePoint now) {
     // Reads and refusals wait for a commit too, so a deposed active cannot answer from its stale table.
     submit_response(std::move(pending));
   }
-  if (++entry_request_count_ >= kMaxRequestsPerEntry) append_transaction(now);
+  if (++entry_request_count_ >= kMaxRequestsPerEntry || state_.is_entry_full()) append_transaction(now);
   return true;
 }
 

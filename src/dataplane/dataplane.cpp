@@ -13,6 +13,9 @@ namespace {
 // A standby's workers apply table updates when they next poll, unless this many accumulate.
 constexpr std::uint64_t kCommandsPerWake = 256;
 
+// In bytes: by how much the backlog of a worker may grow while that worker takes no command.
+constexpr std::size_t kMaxStalledBacklogSize = std::size_t{256} << 20;
+
 bool is_table_update(const Command& command) {
   return std::holds_alternative<SetLeg>(command) || std::holds_alternative<ClearLeg>(command) ||
          std::holds_alternative<SetMapping>(command) || std::holds_alternative<SetGroupClock>(command) ||
@@ -30,13 +33,23 @@ class WorkerLink {
       needs_wake_ |= is_active_ || !is_table_update(command) || ++deferred_command_count_ % kCommandsPerWake == 0;
     } else {
       backlog_.push_back(command);
+      const auto* datagram = std::get_if<ControlDatagram>(&command);
+      if (stalled_size_)
+        *stalled_size_ +=
+            sizeof(Command) + (datagram != nullptr ? datagram->payload.size() + datagram->request.size() : 0);
     }
   }
 
   void request_wake() { needs_wake_ = true; }
 
   void flush_commands() {
+    const std::size_t previous_count = backlog_.size();
     for (; !backlog_.empty() && channel_.commands.push(backlog_.front()); backlog_.pop_front()) needs_wake_ = true;
+    const bool is_stalled = !backlog_.empty() && backlog_.size() == previous_count;
+    stalled_size_ = is_stalled ? std::optional(stalled_size_.value_or(0)) : std::nullopt;
+    // No command may be dropped. A restart replaces the worker, and spares the host's memory.
+    check_invariant(stalled_size_ <= kMaxStalledBacklogSize,
+                    "a worker takes a command before 256 MiB more wait for it");
     if (channel_.has_command_backlog == backlog_.empty()) channel_.has_command_backlog = !backlog_.empty();
     if (std::exchange(needs_wake_, false)) queue_.wake();
   }
@@ -48,6 +61,8 @@ class WorkerLink {
   port::Queue& queue_;
   // Commands for which the worker's queue had no space.
   std::deque<Command> backlog_;
+  // Set while the worker takes none of them: the bytes that have been added since.
+  std::optional<std::size_t> stalled_size_;
   std::uint64_t deferred_command_count_ = 0;
   bool is_active_ = false;
   bool needs_wake_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/bytes.hpp"
 #include "common/keyed_hash.hpp"
 #include "rules/snapshot.hpp"
 
@@ -101,6 +102,13 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
       return set_unconfirmed(LegSlot{command.confirm_leg()}, false, observer);
     case proto::Command::kMarkUnconfirmed:
       return set_unconfirmed(LegSlot{command.mark_unconfirmed()}, true, observer);
+    case proto::Command::kMarkAllUnconfirmed: {
+      const Bytes bitmap = to_bytes(command.mark_all_unconfirmed());
+      for (std::uint32_t slot = 0; slot < 8 * bitmap.size(); ++slot) {
+        if ((bitmap[slot / 8] >> slot % 8 & 1) != 0) set_unconfirmed(LegSlot{slot}, true, observer);
+      }
+      return;
+    }
     case proto::Command::kScheduleConfirmation:
     case proto::Command::kRebuildFreeSlots:
       return;

@@ -5,6 +5,7 @@
 namespace pomona::control {
 
 void OutageMonitor::begin_epoch(bool has_lost_changes, FeatureLevel feature_level) {
+  feature_level_ = feature_level;
   const rules::Revision first_revision = state_.get_table().get_revision();
   const GroupTime entry_time = state_.get_table().get_entry_time();
   // An active of an earlier release appends nothing while it is idle.
@@ -29,10 +30,11 @@ void OutageMonitor::check_outage_duration() {
   if (state_.get_time() - service_time_ > config_.idle_timeout) suspend_legs(/*includes_silent_legs=*/false);
 }
 
-// One entry holds all the commands, so that a successor has all of them or none.
+// One entry marks all the legs, so that a successor has all of them or none. Only a bitmap fits for every table.
 void OutageMonitor::suspend_legs(bool includes_silent_legs) {
   service_time_ = state_.get_time();
   const rules::RuleTable& table = state_.get_table();
+  std::string bitmap;
   for (std::uint32_t slot = 0; slot < table.get_slots().first_unused_slot; ++slot) {
     const rules::Rule* rule = table.find_rule(LegSlot{slot});
     if (rule == nullptr) continue;
@@ -41,10 +43,17 @@ void OutageMonitor::suspend_legs(bool includes_silent_legs) {
     // Its teardown may have gone to the other group.
     const bool is_foreign = is_unprotected_address(config_, table, leg.remote.address);
     // A detached leg counts too, because the revert of a tentative change attaches it again.
-    if (leg.remote.is_specified() && !leg.is_unconfirmed && (includes_silent_legs || is_sending || is_foreign)) {
+    if (!leg.remote.is_specified() || leg.is_unconfirmed || !(includes_silent_legs || is_sending || is_foreign))
+      continue;
+    if (feature_level_ < FeatureLevel::release_0_3_1) {
       state_.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(slot); });
+    } else {
+      bitmap.resize(slot / 8 + 1);
+      bitmap.back() = static_cast<char>(bitmap.back() | 1 << slot % 8);
     }
   }
+  if (!bitmap.empty())
+    state_.execute_command([&](proto::Command& command) { command.set_mark_all_unconfirmed(bitmap); });
 }
 
 }  // namespace pomona::control

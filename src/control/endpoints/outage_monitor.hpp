@@ -27,6 +27,8 @@ class OutageMonitor {
 
   const Config& config_;
   ReplicatedTable& state_;
+  // As of the start of the epoch.
+  FeatureLevel feature_level_{};
   // When the group last answered requests, or when the legs were last suspended.
   GroupTime service_time_{};
   rules::Revision activation_revision_ = 0;

@@ -49,6 +49,9 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   void continue_group_time(GroupTime unlogged_time);
 
   std::size_t get_command_count() const { return command_count_; }
+  // Whoever executes commands for any number of inputs or calls must start another entry once this is true. What one
+  // input adds until then is far below replication::kMaxPayloadSize.
+  bool is_entry_full() const { return command_count_ >= kFullCommandCount || entry_.size() >= kFullEntrySize; }
   // Returns the log entry for the commands executed since the previous call. It is never empty.
   std::string take_entry();
 
@@ -60,6 +63,10 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   void finish_restore() override {}
 
  private:
+  static constexpr std::size_t kFullCommandCount = 4096;
+  // In bytes.
+  static constexpr std::size_t kFullEntrySize = std::size_t{1} << 20;
+
   template <typename Function>
   void append_command(Function fill_command) {
     batch_.Clear();

@@ -206,7 +206,8 @@ TentativeChanges::Released TentativeChanges::decide_changes(const GroupState& gr
     for (const std::uint64_t key : change.reserved_endpoints) changes_by_endpoint_.erase(key);
     return true;
   };
-  for (auto change = changes_.begin(); change != changes_.end();) {
+  // A revert holds a whole call, and must be in the same entry as the end of its undo record.
+  for (auto change = changes_.begin(); change != changes_.end() && !state_.is_entry_full();) {
     change = decide_change(*change) ? changes_.erase(change) : std::next(change);
   }
   if (!decided_slots.slots().empty()) {

@@ -41,7 +41,7 @@ class TentativeChanges {
   bool defer_request(const WaitingRequest& request);
   // Returns whether the revert of a change would return a leg to `endpoint`. No other call may use it until then.
   bool is_reserved(Endpoint endpoint) const { return changes_by_endpoint_.contains(rules::pack_endpoint(endpoint)); }
-  // Accepts or reverts each committed change on which the engines have decided.
+  // Accepts or reverts each committed change on which the engines have decided, until the log entry is full.
   Released decide_changes(const GroupState& group, RefusalFinder find_refusal, RevertHandler revert_change,
                           TimePoint now);
   // Returns the unanswered requests, at the end of the epoch.
