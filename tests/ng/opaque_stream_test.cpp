@@ -251,8 +251,8 @@ TEST_P(OpaqueStream, AudioOnTheLineOfAFaxOrOfSrtpIsPlain) {
     cseq = 0;
     const std::string type = stream.ends_with("t38") ? "m=image " : "m=audio ";
     const std::string unused_line = ";m=audio 0 RTP/AVP 0";
-    exchange_streams("a", type + "4000" + stream + ";m=audio 4002 RTP/AVP 0", type + "5000" + stream + unused_line,
-                     {first_flag});
+    exchange_streams("a", fmt::format("{}4000{};m=audio 4002 RTP/AVP 0", type, stream),
+                     fmt::format("{}5000{}{}", type, stream, unused_line), {first_flag});
     ASSERT_THAT(list_pairs(), ElementsAre("rtp 0 0", HasSubstr(" 4000 5000")));
     exchange_streams("a", "m=audio 4000 RTP/AVP 0" + unused_line, "m=audio 5000 RTP/AVP 0" + unused_line);
     EXPECT_THAT(list_pairs(), ElementsAre("rtp 4000 5000", "unused 0 0")) << forwarded_offer;

@@ -258,8 +258,11 @@ TEST_F(SipKeys, ResponseWithoutSdpIsWrittenOnlyIfItChangesTheCall) {
   forward(invite_.make_response(180, "", "b"));
   EXPECT_EQ(backend.get_last_idle_timeout(), 3600s);
   const std::uint32_t version = get_version();
-  forward(invite_.make_response(180, "", "c"));
+  forward(invite_.make_response(180, "", "b"));
   EXPECT_EQ(get_version(), version);
+  // The second tag shows that the call has forked.
+  for (const char* tag : {"c", "c", "d"}) forward(invite_.make_response(180, "", tag));
+  EXPECT_EQ(get_version(), version + 1);
 }
 
 TEST_F(SipKeys, CopiesDoNotReviveAnEndedCall) {
