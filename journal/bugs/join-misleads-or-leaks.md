@@ -4,7 +4,7 @@
 
 | What showed | Cause | Fix |
 |---|---|---|
-| A witness's host kept the API tokens and the authority's key | `join` installed the whole group file everywhere | A host without a relay keeps a copy without the three. It is written from the parsed tables, so it has no comments |
+| A witness's host kept the API tokens and the authority's key | `join` installed the whole group file everywhere | A host without a relay keeps a copy without the three. It is written from the parsed tables, so it has no comments. A former relay's token and key files are removed, which the first version missed |
 | A purge left the secrets, votes and journals | No `postrm` | It removes them. Records and recordings stay, because they cannot be replaced |
 | `join` took another group's file, and moved the host's engine there | It compared only the authority, which a fleet shares | It compares `relay.group` too |
 | `pomona ctl` could not verify the URL that `join` had written | The certificate named only the host's entry, and not `api.listen` or `api.url` | It names the URL's host too |

@@ -187,14 +187,17 @@ void install_group(const GroupFile& group, const InstallOptions& options) {
   for (const std::string& service : files.services)
     actions.emplace_back(service, plan_service(service, staging, options));
 
-  const bool has_ended_rotation =
-      group.credentials.accepted_cluster_secret.empty() && fs::exists(options.directory / kGroupFileName);
+  const bool had_group = fs::exists(options.directory / kGroupFileName);
   for (const auto& [service, action] : actions) {
     if (action != Action::restart) continue;
     witness::open_file(options.directory / format_restart_file_name(service), O_WRONLY | O_CREAT);
   }
   staging.commit_files();
-  if (has_ended_rotation) fs::remove(options.directory / kAcceptedSecretFileName);
+  if (had_group && group.credentials.accepted_cluster_secret.empty())
+    fs::remove(options.directory / kAcceptedSecretFileName);
+  if (!has_relay && had_group) {
+    for (const char* name : {"api.token", "monitoring.token", "host.key"}) fs::remove(options.directory / name);
+  }
   fmt::print("Wrote the files of {} to {}.\n", group.hosts[host_index].name, options.directory.string());
   if (!options.run_systemctl) return;
   for (const auto& [service, action] : actions) {

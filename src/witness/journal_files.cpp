@@ -1,13 +1,13 @@
 #include "witness/journal_files.hpp"
 
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/vfs.h>
 
-#include <iterator>
-#include <sstream>
-
+#include "config/reader.hpp"
 #include "net/logging.hpp"
 
 namespace pomona::witness {
@@ -15,6 +15,11 @@ namespace {
 
 using port::check_system_call;
 using port::Descriptor;
+
+// After the name of the current file, it names the file with the identities of both runtime files.
+constexpr const char* kIdentitySuffix = "-identity";
+
+std::string format_identity(std::uint64_t identity) { return fmt::format("{:016x}\n", identity); }
 
 std::string make_path(const std::filesystem::path& directory, const std::string& name) {
   return directory.empty() ? "" : (directory / name).string();
@@ -72,15 +77,15 @@ Result<std::string_view> JournalFiles::read_current_file() {
 
 void JournalFiles::check_stamp(const Descriptor& descriptor) {
   const std::string& path = get_file(File::current).path;
-  std::istringstream stamp(std::string(MappedFile(*stamp_, stamp_path_).get_bytes()));
-  std::string boot_id;
+  const std::string stamp(MappedFile(*stamp_, stamp_path_).get_bytes());
   std::int64_t deadline = 0;
-  if (!(stamp >> boot_id >> deadline) || boot_id != boot_id_) {
+  if (!stamp.starts_with(boot_id_) || !absl::SimpleAtoi(stamp.substr(boot_id_.size()), &deadline)) {
     throw std::runtime_error(fmt::format("{} is not from this boot", path));
   }
-  // The stamp of release 0.3.0 has no identities.
-  const std::vector<std::uint64_t> identities(std::istream_iterator<std::uint64_t>(stamp), {});
-  if (!identities.empty() && std::ranges::count(identities, get_file(File::current).identity) == 0) {
+  // Release 0.3.0 accepts the sign but writes none, and keeps no identities.
+  const std::string identity = format_identity(get_file(File::current).identity);
+  if (absl::StrContains(stamp, '+') &&
+      !absl::StrContains(config::load_file(path + kIdentitySuffix).value_or(""), identity)) {
     throw std::runtime_error(fmt::format("{} is a copy of the journal", path));
   }
   if (get_change_time(descriptor, path).time_since_epoch().count() > deadline) {
@@ -88,13 +93,18 @@ void JournalFiles::check_stamp(const Descriptor& descriptor) {
   }
 }
 
-void JournalFiles::extend_change_deadline() {
+void JournalFiles::update_stamp() {
+  if (!stamp_) return;
+  if (const std::array identities{files_[0].identity, files_[1].identity}; identities != stored_identities_) {
+    const std::string path = get_file(File::current).path + kIdentitySuffix;
+    write_bytes(open_file(path, O_WRONLY | O_CREAT), path, 0,
+                format_identity(identities[0]) + format_identity(identities[1]));
+    stored_identities_ = identities;
+  }
   const WallTime now = std::chrono::system_clock::now();
-  if (!stamp_ || now + kChangeDeadlineDelay / 2 < change_deadline_) return;
+  if (now + kChangeDeadlineDelay / 2 < change_deadline_) return;
   const WallTime deadline = now + kChangeDeadlineDelay;
-  write_bytes(*stamp_, stamp_path_, 0,
-              fmt::format("{} {:20}\n{:20} {:20}\n", boot_id_, deadline.time_since_epoch().count(),
-                          get_file(File::current).identity, get_file(File::next).identity));
+  write_bytes(*stamp_, stamp_path_, 0, fmt::format("{} {:+20}\n", boot_id_, deadline.time_since_epoch().count()));
   change_deadline_ = deadline;
 }
 
@@ -113,15 +123,13 @@ Result<> JournalFiles::create_next_file() {
         stamp_ ? open_file(path, O_RDWR | O_CREAT | O_EXCL)
                : Descriptor(check_system_call(memfd_create("journal", MFD_CLOEXEC), "create " + path)));
     identity = get_file_identity(*descriptor, path);
-    // The stamp must name the file before it can become the current one.
-    change_deadline_ = {};
   });
 }
 
 Result<> JournalFiles::write_file(File file, std::uint64_t offset, std::string_view bytes) {
   return catch_file_error([&] {
     const auto& [path, descriptor, identity] = get_file(file);
-    extend_change_deadline();
+    update_stamp();
     write_bytes(*descriptor, path, offset, bytes);
     // The preamble at offset 0 follows each append, and the disk copy does not need it.
     if (file == File::next && offset > 0) copier_.set_next_source({descriptor, offset + bytes.size()});
@@ -131,13 +139,11 @@ Result<> JournalFiles::write_file(File file, std::uint64_t offset, std::string_v
 Result<> JournalFiles::replace_current_file() {
   return catch_file_error([&] {
     auto& [current, next] = files_;
-    extend_change_deadline();
+    update_stamp();
     if (stamp_) check_system_call(rename(next.path.c_str(), current.path.c_str()), "rename " + next.path);
     close_file(File::current);
     current.descriptor.swap(next.descriptor);
     current.identity = next.identity;
-    // A hard link may have kept the previous file.
-    change_deadline_ = {};
   });
 }
 

@@ -40,16 +40,16 @@ class JournalFiles final : public replication::JournalStorage {
   // Throws unless the stamp file shows that this boot's last process wrote `descriptor`, and made its last change.
   void check_stamp(const port::Descriptor& descriptor);
   // Precedes each change of a runtime file.
-  void extend_change_deadline();
+  void update_stamp();
   void close_file(File file);
 
   const std::string copy_path_;
   const std::string boot_id_;
-  // Holds the lock, the boot's identifier, change_deadline_ and the identities of both runtime files. Absent without a
-  // directory.
+  // Holds the lock, the boot's identifier and change_deadline_. Absent without a directory.
   std::string stamp_path_;
   std::optional<port::Descriptor> stamp_;
   WallTime change_deadline_;
+  std::array<std::uint64_t, 2> stored_identities_{};
   std::array<RuntimeFile, 2> files_;
   std::optional<MappedFile> content_;
   JournalCopier copier_;

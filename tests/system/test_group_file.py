@@ -117,6 +117,9 @@ def test_witness_gets_only_the_cluster_secret(directory: Path, tmp_path: Path) -
     assert read_files(witness_directory) == files
     path.write_text(files["group.toml"].replace("127.0.0.20", "192.0.2.20").replace("192.0.2.10", "127.0.0.1"))
     check_refusal(directory, "take the group file from a relay's host", "join", path)
+    path.write_text(text + OTHER_HOSTS.replace("192.0.2.20", "127.0.0.20"))
+    join_group(directory, path)
+    assert not {"api.token", "monitoring.token", "host.key"} & set(read_files(directory)), "a former relay's host"
     assert tomllib.loads(files["witness.toml"])["witness"] == {"listen": ["127.0.0.20:7300", "198.51.100.40:7300"]}
 
 

@@ -1,5 +1,6 @@
 #include "witness/journal_files.hpp"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
@@ -173,11 +174,19 @@ TEST_F(JournalFilesTest, BackupOfABusyJournalThatIsMovedIntoPlaceIsNotTakenForTh
   }
 }
 
-TEST_F(JournalFilesTest, StampOfRelease03KeepsTheJournal) {
+TEST_F(JournalFilesTest, Release03ReadsTheStampAndMayReplaceTheJournal) {
   restart_process();
   const Incarnation id = get_status().id;
   stop_process();
-  runtime.write_file(kStampName, fmt::format("{} {:20}\n", read_boot_id(), INT64_MAX));
+  const std::string stamp = config::load_file(runtime.get_path() / kStampName).value();
+  std::int64_t deadline = 0;
+  EXPECT_TRUE(absl::SimpleAtoi(stamp.substr(read_boot_id().size()), &deadline));
+
+  const std::string previous_stamp = fmt::format("{} {:20}\n", read_boot_id(), INT64_MAX);
+  EXPECT_EQ(stamp.size(), previous_stamp.size()) << "that release overwrites the stamp without truncating it";
+  runtime.write_file(kStampName, previous_stamp);
+  rename(runtime.write_file("compacted", config::load_file(runtime.get_path() / kFileName).value()),
+         runtime.get_path() / kFileName);
   restart_process();
   EXPECT_EQ(get_status().id, id);
 }
