@@ -6,4 +6,7 @@
 
 **Fix.** `POMONA_RECOVER`, which every request passes first, selects the call's set. It runs before `loose_route()`, so it reads the `Route` header. A public route was rejected: existing scripts would have stayed wrong.
 
+An independent tester found two gaps in the first version. A group that had returned kept its mark until the next offer, so its first command still went to group 0; the mark now counts only until its time.
+And the documented hold music bypassed the limit for a group that is down, and blocked every worker; those lines now use `POMONA_BEGIN_COMMAND` and `POMONA_END_COMMAND`.
+
 **Test.** `test_media_command_of_the_operators_script_goes_to_the_calls_group`.

@@ -38,8 +38,8 @@ void check_journal(replication::JournalStorage& storage, const VirtualEndpointSp
     if (const std::size_t call_count = count_calls(file, *header); call_count > 0) {
       throw std::runtime_error(fmt::format(
           "virtual_endpoints: the journal has {} calls for {} and {} port pairs, which would end with {} and {} port "
-          "pairs; restore the previous values and end the calls first, or delete this voter's .journal and "
-          ".journal-copy files to give them up",
+          "pairs; restore the previous values and end the calls first. If the other voters already run with the new "
+          "values, delete this voter's .journal and .journal-copy files instead",
           call_count, header->payload, header->commit_index, config.scope, config.capacity));
     }
   }

@@ -9,7 +9,7 @@ from contextlib import suppress
 import pytest
 
 from fleet import FLEET_SCENARIO, GROUPS, SBC_ADDRESSES, add_sbc_addresses, list_call_ids, write_fleet_config
-from kamailio import manage_kamailio, run_kamailio
+from kamailio import CONTROL_OPTIONS, manage_kamailio, run_kamailio, run_kamcmd
 from lab import Cluster, wait_until
 from phone import Phone
 from rtp import RtpEndpoint
@@ -150,9 +150,11 @@ def test_media_command_of_the_operators_script_goes_to_the_calls_group(fleet: Cl
     relay_line = "    if (!route(POMONA_RELAY))"
     config_path.write_text(config_path.read_text().replace(
         relay_line, '    if (is_method("INFO")) block_dtmf("from-tag=$ft");\n' + relay_line))
-    with run_kamailio(fleet, config_path=config_path):
+    with run_kamailio(fleet, *CONTROL_OPTIONS, config_path=config_path):
         for group in GROUPS:
             caller, callee = connect_call_on_group(fleet, group, *HOME_0_ADDRESSES)
+            # The group has returned from an outage, and has had no command since.
+            run_kamcmd(fleet, "htable.seti", "pomona_silent", f"s:{group}", str(int(time.time()) - 1))
             caller.send_request("INFO")
             callee.receive_request("INFO")
             legs = fleet.call_api("GET", f"/v1/calls/{caller.call_id}", group=group)["legs"]

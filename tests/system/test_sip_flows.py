@@ -167,7 +167,7 @@ def test_bytes_after_a_message_without_a_body_are_no_sdp(cluster: Cluster, suffi
 def test_message_with_two_sdp_parts_is_not_forwarded(cluster: Cluster, first_part: str) -> None:
     def make_body(phone: Phone) -> str:
         body = phone.make_multipart_body()
-        return first_part + body.removesuffix(LOCATION_PART) + "\r\n" + body
+        return first_part + body.removesuffix(LOCATION_PART) + "\r\n" + body.replace("v=0", " v=0")
 
     caller, callee = Phone(cluster), Phone(cluster)
     caller.start_call(callee.make_uri(), make_body(caller))
