@@ -27,13 +27,6 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} has no standby"}
-      - alert: PomonaNoLease
-        expr: >-
-          pomona_lease_held == 0 and on (group, instance) pomona_role{role="active"} == 1
-          unless on (group) pomona_serving == 1
-        for: 15s
-        labels: {severity: critical}
-        annotations: {summary: "The active of group {{ $labels.group }} has no lease and forwards nothing"}
       - alert: PomonaNoEngine
         expr: pomona_serving == 1 unless on (group, instance) pomona_engine_up == 1
         for: 15s
@@ -68,6 +61,19 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Voter {{ $labels.voter }} of group {{ $labels.group }} is {{ $labels.state }}"}
+      - alert: PomonaControlLinkDown
+        expr: >-
+          pomona_voter_reachable{network="control"} == 0
+          and on (group, instance, voter) pomona_voter_state{state="voting"} == 1
+          and on (group, instance) pomona_serving == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Voter {{ $labels.voter }} of group {{ $labels.group }} answers only on the media network"}
+      - alert: PomonaStandbyUnhealthy
+        expr: pomona_unhealthy_standbys > 0 and on (group, instance) pomona_serving == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A standby of group {{ $labels.group }} could not take over"}
       - alert: PomonaVoterNotListed
         expr: >-
           pomona_voter_listed == 0 and on (group, instance, voter) pomona_voter_state{state="voting"} == 1

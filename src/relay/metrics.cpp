@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "net/logging.hpp"
+#include "relay/status_report.hpp"
 
 namespace pomona::relay {
 namespace {
@@ -48,7 +49,7 @@ class MetricList {
   std::vector<prometheus::MetricFamily> families_;
 };
 
-void add_failover_metrics(MetricList& list, const failover::Status& status) {
+void add_failover_metrics(MetricList& list, const failover::Status& status, failover::Member self) {
   using failover::Health;
   using failover::Role;
   for (const Role role : {Role::joining, Role::standby, Role::active}) {
@@ -65,6 +66,8 @@ void add_failover_metrics(MetricList& list, const failover::Status& status) {
   const failover::View view = status.view.value_or(failover::View{});
   list.add_gauge("pomona_epoch", "Epoch of the view", to_underlying(view.epoch));
   list.add_gauge("pomona_standbys", "Standbys that the view lists", view.standbys.size());
+  list.add_gauge("pomona_unhealthy_standbys", "Standbys that could not take over",
+                 std::ranges::count_if(view.standbys, [&](failover::Member standby) { return !is_standby_healthy(status, self, standby); }));
   list.add_gauge("pomona_lease_held", "1 on an active that holds its lease", status.has_lease);
   list.add_gauge("pomona_lease_duration_seconds", "Lease, as adapted to recent stalls",
                  to_seconds(status.lease_duration));
@@ -256,7 +259,7 @@ void add_process_metrics(MetricList& list) {
 
 std::string format_metrics(const MetricSources& sources) {
   MetricList list(sources.group);
-  add_failover_metrics(list, sources.failover);
+  add_failover_metrics(list, sources.failover, sources.self);
   add_quorum_metrics(list, sources.failover.quorum);
   add_journal_metrics(list, sources.journal);
   add_call_metrics(list, sources.control);

@@ -22,6 +22,7 @@ struct MetricSources {
   ng::Counters ng;
   replication::JournalStatus journal;
   records::Counters records;
+  failover::Member self;
 };
 
 std::string format_metrics(const MetricSources& sources);

@@ -166,7 +166,7 @@ std::string Relay::collect_metrics() {
   failover.disk_error = describe_disk_error(failover, control);
   return format_metrics({config_.failover.group, failover, std::move(control.controller), control.requests,
                          dataplane_.get_counters(), port_->get_counters(), ng_service_.get_counters(), control.journal,
-                         records_.get_counters()});
+                         records_.get_counters(), config_.failover.self});
 }
 
 void Relay::find_records(std::string call_id, api::ResponseHandler handler) {

@@ -47,13 +47,16 @@ tests:
       - {expr: 'count(ALERTS{alertname="PomonaNoEngine",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
   - interval: 1m
     input_series:
-      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x100 0x20}
-      - {series: 'pomona_role{group="0",instance="a",role="active"}', values: 1x120}
-      - {series: 'pomona_lease_held{group="0",instance="a"}', values: 1x100 0x20}
-      - {series: 'pomona_lease_held{group="0",instance="b"}', values: 0x120}
+      - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
+      - {series: 'pomona_voter_state{group="0",instance="a",voter="witness-0",state="voting"}', values: 1x120}
+      - {series: 'pomona_voter_reachable{group="0",instance="a",voter="witness-0",network="control"}', values: 1x100 0x20}
+      - {series: 'pomona_voter_reachable{group="0",instance="a",voter="witness-0",network="media"}', values: 0x120}
+      - {series: 'pomona_unhealthy_standbys{group="0",instance="a"}', values: 0x100 1x20}
+      - {series: 'pomona_unhealthy_standbys{group="0",instance="b"}', values: 1x120}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertname="PomonaNoLease"})', eval_time: 100m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertname="PomonaNoLease",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+      - {expr: 'count(ALERTS{alertname=~"PomonaControlLinkDown|PomonaStandbyUnhealthy"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaControlLinkDown",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+      - {expr: 'count(ALERTS{alertname="PomonaStandbyUnhealthy",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
   - interval: 1m
     input_series:
       - {series: 'pomona_serving{group="0",instance="a"}', values: 1x120}
