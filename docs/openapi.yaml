@@ -584,6 +584,7 @@ components:
         name: {type: string}
         state: {enum: [voting, joining, disk_failed, unreachable], description: A joining voter answers but has no vote yet.}
         listed: {type: boolean, description: Its journal has every committed change.}
+        omitted: {type: boolean, description: It is a voter that the file of a running relay omits.}
         control_reachable: {type: boolean}
         media_reachable: {type: boolean}
         round_trip_ms: {type: number}

@@ -8,9 +8,12 @@
 |---|---|
 | Pass the epoch on whenever its first entry has not committed in 1 s | Rejected without a run. A follower that loads a large journal or receives a snapshot takes longer than that, and each new epoch would restart the transfer |
 | Propose a view for the better relay | Needs that relay's incarnation, which a partitioned winner does not have. It would have been a second mechanism |
-| **Report connected voters, step down on that evidence, and abstain for 250 ms** | Chosen. Audio returns within 400 ms of the better relay's start. On real processes it took 0.79 s from the start of the last process, against never |
+| The active judges the others by the connected voters that they report, and an unestablished one also yields to any relay that only a voter hears | Fixed the testers' cases: on real processes, audio returned 0.79 s after the last start, against never. But `LastingFaults` then failed in 6 of 400 seeds. In each, an active that still forwarded could not commit, and could not see that another relay had a majority, because it was cut off from that relay or from its voters. In four, its lease rested on a voter with a hung disk |
+| **Each relay judges itself, and the voters pass its offer on. The winner steps down on an offer, and abstains for 250 ms** | Chosen. No failure in the same seeds. Audio returns within 400 ms of the better relay's start |
 
-An active that already forwards yields only to a relay that is known to be connected and able to forward. If all relays lack links, it stays, because a successor could not commit its first entry and would forward nothing.
+An active that already forwards yields only to an offer with an adequate score and as many engines. If all relays lack links, it stays, because a successor could not commit its first entry and would forward nothing.
+
+`LastingFaults` is the general check. It applies one to five faults that never end, and requires a commit if the test's own model of the links and disks has a working majority with the log. It then injects a failure that a random relay's status calls survived, and requires a commit within 500 ms.
 
 ## Two histories after a recovery
 

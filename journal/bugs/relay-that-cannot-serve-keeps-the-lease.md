@@ -9,8 +9,8 @@
 
 **Cause.** A lease needs only heartbeats. The active handed over only to a standby, or during a fetch to a relay that it reached itself.
 
-**Fix.** Each relay reports the voters that answer it and have an open link for the log. One that lacks a majority of them is the last candidate, and as the active it steps down after 250 ms if another relay has one. A winner that has committed nothing also steps down for a relay that only another voter hears. It then starts no ballot for 250 ms.
+**Fix.** Each relay reports the voters that answer it and have an open link for the log. One that lacks a majority of them is the last candidate. A relay that could serve says so in its requests, and the voters pass that on. A winner that lacks the log or a majority for 250 ms steps down for such a relay, and starts no ballot for 250 ms. [serving-majority.md](../serving-majority.md) has the options, and what the first version missed.
 
-**Cost.** Up to 54 bytes per heartbeat between relays. In the second case, audio returns after 1.2 s if the wrong relay has won. While two partitioned relays both lack the log, they take turns, at one epoch per second.
+**Cost.** About 45 bytes per heartbeat in a group of five voters. Voters of release 0.3.0 pass no offer on, so a winner yields only once the voters in between are upgraded.
 
-**Tests.** `YieldTest`, `TwoRelaysAndAWitnessTest`.
+**Tests.** `YieldTest`, `TwoRelaysAndAWitnessTest`, `LastingFaults`.

@@ -8,6 +8,8 @@
 
 **Fix.** An omitted voter that answers remains a voter, a listed journal and a standby until the files agree and every added voter is listed. The ids then change in one joint view.
 
+With that fix alone, `ctl wait --voters N --max-voters N` would have passed on the old voters, and the runbook's next step would have stopped them. So the status marks a voter that a file omits, and `--max-voters` waits until there is none.
+
 **Cost.** A removal waits while the file also names a voter that has never joined and does not run. Commits wait for the old and the new voters during the change.
 
-**Test.** `VoterChangeTest.RemovedStandbyStaysUntilItsReplacementHasTheLog`.
+**Tests.** `VoterChangeTest.RemovedStandbyStaysUntilItsReplacementHasTheLog`, `CtlStatus.ReplacementIsNotCompleteWhileTheRemovedVoterVotes`.

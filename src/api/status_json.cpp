@@ -28,6 +28,7 @@ json::object format_voter(const failover::VoterStatus& voter) {
   return {{"name", voter.name},
           {"state", to_string(voter.stage)},
           {"listed", voter.is_listed},
+          {"omitted", voter.is_omitted},
           {"control_reachable", voter.is_control_reachable},
           {"media_reachable", voter.is_media_reachable},
           {"round_trip_ms", to_milliseconds(std::chrono::round<std::chrono::microseconds>(voter.round_trip))}};

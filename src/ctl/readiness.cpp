@@ -9,6 +9,16 @@ namespace pomona::ctl {
 
 namespace json = boost::json;
 
+namespace {
+
+// An earlier release may lack `key`.
+bool has_flag(const json::value& voter, std::string_view key) {
+  const json::value* flag = voter.as_object().if_contains(key);
+  return flag != nullptr && flag->as_bool();
+}
+
+}  // namespace
+
 Result<> check_readiness(const ReadinessOptions& options, const json::value& status) {
   const std::size_t standby_count = status.at("standbys").as_array().size();
   const std::size_t engine_count = std::ranges::count(status.at("engines").as_array(), "up", get_engine_state);
@@ -28,8 +38,7 @@ Result<> check_readiness(const ReadinessOptions& options, const json::value& sta
                                  [&](const json::value& voter) { return voter.at("state").as_string() == state; });
   };
   const auto has_caught_up = [](const json::value& voter) {
-    const json::value* is_listed = voter.as_object().if_contains("listed");
-    return voter.at("state").as_string() == "joining" && is_listed != nullptr && is_listed->as_bool();
+    return voter.at("state").as_string() == "joining" && has_flag(voter, "listed");
   };
   // A group does not grow from one voter to two, so the second gets its vote only together with the third.
   const bool awaits_third_voter = count_voters("voting") == 1 && count_voters("joining") == 1 &&
@@ -46,6 +55,13 @@ Result<> check_readiness(const ReadinessOptions& options, const json::value& sta
   }
   if (count_voters("voting") > options.max_voter_count) {
     return make_error("{} voters are voting, expected at most {}", count_voters("voting"), options.max_voter_count);
+  }
+  // A replacement leaves the number of voters as it is.
+  for (const json::value& voter : get_optional_array(status, "voters")) {
+    if (options.max_voter_count != SIZE_MAX && has_flag(voter, "omitted")) {
+      return make_error("{} is still a voter, but a relay's file omits it; apply the same file on every host",
+                        json::serialize(voter.at("name")));
+    }
   }
   // Release 0.2.0 reports no level.
   const json::value* level = status.as_object().if_contains("feature_level");

@@ -91,21 +91,17 @@ const VoterLink* ActiveRole::find_configured_successor() const {
 bool ActiveRole::check_yield() {
   is_established_ |= state_.progress.is_established;
   const View& view = *state_.view;
-  const auto can_replace = [&](const auto& entry) {
-    const auto& [id, link] = entry;
-    return !is_witness(id) && view.voters.contains(id) && state_.is_running(link) &&
-           !link.get_relay_state().is_leaving && !link.get_journal().has_failed &&
-           has_connected_quorum(state_, view.voters, link, has_working_disk) &&
-           (!is_established_ || can_forward_media(state_, link));
+  const bool lacks_log = !log_recovery_.is_complete() && !can_get_log(state_, view);
+  const bool can_commit =
+      has_connected_quorum(state_, view.voters, state_.links.at(state_.get_own_id()), has_working_disk);
+  // An established active still forwards its calls, so it yields only to a relay that would too.
+  const auto is_adequate = [&](const Delivery& offer) {
+    return !is_established_ || can_replace_active(offer, state_.delivery);
   };
-  // An established active still forwards its calls, so it yields only to a relay that is known to do better.
-  const bool has_rival = !is_established_ && has_hidden_relay(state_, view);
-  if (has_connected_quorum(state_, view.voters, state_.links.at(state_.get_own_id())) ||
-      !has_writable_quorum(state_, view.voters) || !(has_rival || std::ranges::any_of(state_.links, can_replace))) {
+  if ((can_commit && !lacks_log) || std::ranges::none_of(list_offers(state_), is_adequate)) {
     commit_check_time_ = state_.get_running_time();
   }
-  const bool lacks_log = has_rival && log_recovery_.is_stalled();
-  if (state_.proposal || (!lacks_log && !state_.check_timeout(commit_check_time_, kGroupFaultDelay))) return false;
+  if (!state_.check_timeout(commit_check_time_, kGroupFaultDelay)) return false;
   report_handover(lacks_log ? "cause=log_unavailable" : "cause=voters_unreachable");
   return true;
 }

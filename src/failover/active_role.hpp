@@ -68,7 +68,7 @@ class ActiveRole {
   TimePoint previous_heartbeat_time_;
   // See Progress::is_established.
   bool is_established_ = false;
-  // When this relay last had the links for a commit, or no other relay had.
+  // When this relay last reached the log and the voters for a commit, or no other relay did.
   RunningTime commit_check_time_ = start_time_;
   std::optional<Switchover> switchover_;
   std::uint64_t switchover_id_ = 0;

@@ -168,6 +168,7 @@ void Coordinator::update_measurements() {
   // One lossy path does not show which of its ends is at fault.
   state_.has_lossy_control = lossy_count > 1 && lossy_count == reachable_count;
   state_.delivery = compute_delivery(state_.health, state_.media, state_.has_lossy_control);
+  state_.offer = can_serve(state_) ? std::optional(state_.delivery) : std::nullopt;
   state_.link_detector.record_link(state_.media.paths[kLinkPath], state_.now, state_.get_running_time());
   if (suspects_media_fault(state_)) state_.media_suspicion_deadline = state_.now + kMediaSuspicionDuration;
 }

@@ -178,7 +178,7 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
     relay.switchover_id = get_offered_switchover_id();
   }
   for (const auto& [id, link] : state_.links) {
-    if (is_witness(id) && state_.is_reachable(&link)) {
+    if (is_witness(id) && link.is_configured && state_.is_reachable(&link)) {
       relay.witness_fingerprints[id] = get_fingerprint(link.get_vote().incarnation);
     }
   }

@@ -152,12 +152,7 @@ Duration Election::get_candidate_delay() const {
   const auto fitness = get_fitness(own_link, state_.health, state_.is_leaving);
   // Equal candidates go in turn. Those that must fetch are far apart, because a second attempt repeats the fetch.
   const Duration turn = has_log(own_link) ? state_.config.timers.heartbeat_interval : kNoiseLimit;
-  const auto is_log_source = [&](const auto& entry) {
-    return state_.is_running(entry.second) && has_log(entry.second);
-  };
-  if (latest != nullptr && std::ranges::none_of(state_.links, is_log_source) && has_hidden_relay(state_, *latest)) {
-    return kYieldDelay;
-  }
+  if (latest != nullptr && !can_get_log(state_, *latest) && !list_offers(state_).empty()) return kYieldDelay;
   Duration delay{};
   for (const auto& [id, link] : state_.links) {
     const RelayState& other = link.get_relay_state();

@@ -104,6 +104,8 @@ struct GroupState {
   // The control network loses requests to every other voter.
   bool has_lossy_control = false;
   Delivery delivery;
+  // See VoteRequest::offer.
+  std::optional<Delivery> offer;
   LinkFailureDetector link_detector;
   // Until then, this relay suspects a fault of its media paths. See Assignment::verifies_media.
   TimePoint media_suspicion_deadline = TimePoint::min();

@@ -19,6 +19,8 @@ struct VoteRequest {
   // Zero from release 0.2.0 and from a LeaseRenewer.
   std::chrono::seconds port_quarantine{};
   std::chrono::seconds tombstone_lifetime{};
+  // Set if the requester could be elected, get the log and commit. Only the score and the reachable engines are sent.
+  std::optional<Delivery> offer;
 };
 
 enum class DiskState : std::uint8_t {
@@ -45,6 +47,8 @@ struct VoteReply {
   JournalReport journal;
   // The voter is a relay that does not know the requester, and has ignored the request.
   bool is_refusal = false;
+  // VoteRequest::offer of the requests in `relay_silences`. So an active learns it of a relay that it does not reach.
+  std::map<RelayId, Delivery> offers;
 };
 
 // Enough of an incarnation to tell two witnesses apart.

@@ -79,6 +79,11 @@ void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& me
   }
 }
 
+void write_offer(const Delivery& offer, proto::Heartbeat::Offer& message) {
+  message.set_score_permille(to_permille(offer.score));
+  message.set_reachable_engine_count(offer.reachable_engine_count);
+}
+
 void write_body(const VoteRequest& request, proto::Heartbeat& heartbeat) {
   proto::Heartbeat::Request& message = *heartbeat.mutable_request();
   if (request.ballot) *message.mutable_ballot() = to_proto(*request.ballot);
@@ -87,6 +92,7 @@ void write_body(const VoteRequest& request, proto::Heartbeat& heartbeat) {
   if (request.virtual_endpoints) *message.mutable_virtual_endpoints() = to_proto(*request.virtual_endpoints);
   message.set_port_quarantine_s(request.port_quarantine.count());
   message.set_tombstone_lifetime_s(request.tombstone_lifetime.count());
+  if (request.offer) write_offer(*request.offer, *message.mutable_offer());
 }
 
 void write_body(const VoteReply& reply, proto::Heartbeat& heartbeat) {
@@ -114,6 +120,7 @@ void write_body(const VoteReply& reply, proto::Heartbeat& heartbeat) {
     proto::Heartbeat::Reply::RelaySilence& silence = *message.add_relay_silences();
     silence.set_relay(to_underlying(relay));
     silence.set_duration_ns(duration.count());
+    if (reply.offers.contains(relay)) write_offer(reply.offers.at(relay), *silence.mutable_offer());
   }
 }
 
@@ -171,6 +178,11 @@ class HeartbeatReader : public ProtoReader {
             .confirmed_engine_count = scores.confirmed_engine_count()};
   }
 
+  Delivery read_offer(const proto::Heartbeat::Offer& message) {
+    return {.score = read_permille("score_permille", message.score_permille()),
+            .reachable_engine_count = message.reachable_engine_count()};
+  }
+
   RelayState read_relay_state(const proto::Heartbeat::RelayState& message) {
     const std::int64_t health = read_integer("health", message.health(), 0, kHealthy);
     RelayState state{.incarnation = Incarnation{message.incarnation()},
@@ -210,6 +222,7 @@ class HeartbeatReader : public ProtoReader {
     if (message.has_ballot()) request.ballot = read_ballot(message.ballot());
     if (message.has_view()) request.view = read_view(message.view(), message.ballot().generation());
     if (message.has_virtual_endpoints()) request.virtual_endpoints = read_endpoint_space(message.virtual_endpoints());
+    if (message.has_offer()) request.offer = read_offer(message.offer());
     return request;
   }
 
@@ -230,8 +243,9 @@ class HeartbeatReader : public ProtoReader {
         .is_refusal = message.is_refusal()};
     if (message.has_view()) reply.view = read_view(message.view(), reply.accepted.generation);
     for (const proto::Heartbeat::Reply::RelaySilence& silence : message.relay_silences()) {
-      reply.relay_silences[read_relay_id("relay_silences", silence.relay())] =
-          read_duration("relay_silences", silence.duration_ns(), kMaxTime);
+      const RelayId relay = read_relay_id("relay_silences", silence.relay());
+      reply.relay_silences[relay] = read_duration("relay_silences", silence.duration_ns(), kMaxTime);
+      if (silence.has_offer()) reply.offers[relay] = read_offer(silence.offer());
     }
     return reply;
   }

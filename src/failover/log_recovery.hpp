@@ -21,10 +21,6 @@ class LogRecovery {
   bool has_lost_journal() const;
   // No voter that answers can supply the log.
   bool is_waiting() const { return is_waiting_; }
-  // Nothing has arrived for kAbsenceTimeout, and no operator has given up the silent voters.
-  bool is_stalled() const {
-    return !is_complete() && !is_forced_ && state_.check_timeout(progress_time_, kAbsenceTimeout);
-  }
   // Returns a relay that may do better, if this one makes no progress or is leaving.
   std::optional<Member> find_replacement() const;
 

@@ -134,7 +134,8 @@ VoteRequest Proposer::make_request(const VoterLink& link) const {
           std::min(lease_duration + link.get_round_trip(), kMaxLeaseDuration),
           state_.config.virtual_endpoints,
           state_.config.port_quarantine,
-          state_.config.tombstone_lifetime};
+          state_.config.tombstone_lifetime,
+          state_.offer};
 }
 
 std::optional<RenewalOrder> Proposer::make_renewal_order() const {

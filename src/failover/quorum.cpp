@@ -9,6 +9,12 @@ bool contains_id(const std::vector<VoterId>& ids, const VoterLink& link) {
   return std::ranges::count(ids, link.address.id) != 0;
 }
 
+// A relay answers on the link that it has dialed, so both directions count.
+bool is_connected(const VoterLink& relay, const VoterLink& voter) {
+  return contains_id(relay.get_relay_state().connected_voters, voter) &&
+         (is_witness(voter.address.id) || contains_id(voter.get_relay_state().connected_voters, relay));
+}
+
 // Returns whether `relay` gets a lease and can commit, if only the voters that satisfy `remains` go on.
 bool can_take_over(const GroupState& state, const VoterSets& voters, const VoterLink& relay,
                    const LinkPredicate& remains) {
@@ -65,12 +71,8 @@ bool has_writable_quorum(const GroupState& state, const VoterSets& voters) {
 
 bool has_connected_quorum(const GroupState& state, const VoterSets& voters, const VoterLink& relay,
                           const LinkPredicate& predicate) {
-  // A relay answers on the link that it has dialed, so both directions count.
-  const auto reaches = [](const VoterLink& source, const VoterLink& destination) {
-    return is_witness(source.address.id) || contains_id(source.get_relay_state().connected_voters, destination);
-  };
   return has_quorum(state, voters, [&](const VoterLink& link) {
-    return state.is_running(link) && reaches(relay, link) && reaches(link, relay) && predicate(link);
+    return state.is_running(link) && is_connected(relay, link) && predicate(link);
   });
 }
 
@@ -89,12 +91,39 @@ bool can_forward_media(const GroupState& state, const VoterLink& relay) {
          (!state.is_reachable(active) || can_replace_active(get_delivery(relay), get_delivery(*active)));
 }
 
-bool has_hidden_relay(const GroupState& state, const View& view) {
-  return std::ranges::any_of(view.voters.list_members(), [&](VoterMember voter) {
-    const VoterLink* link = state.find_link(voter.id);
-    return !is_witness(voter.id) && (link == nullptr || !state.is_running(*link)) &&
-           state.was_relay_seen(static_cast<RelayId>(voter.id), state.now - kNoiseLimit);
-  });
+bool can_get_log(const GroupState& state, const View& view) {
+  const VoterLink& own_link = state.links.at(state.get_own_id());
+  const auto is_running = [&](const auto& entry) {
+    const VoterLink* link = state.find_link(entry.first);
+    return link != nullptr && state.is_running(*link);
+  };
+  const auto is_source = [&](const auto& entry) {
+    return is_running(entry) && state.links.at(entry.first).get_journal().id == entry.second &&
+           is_connected(own_link, state.links.at(entry.first));
+  };
+  return std::ranges::any_of(view.journals, is_source) || std::ranges::all_of(view.journals, [&](const auto& entry) {
+           return is_running(entry) && state.links.at(entry.first).get_journal().id != entry.second;
+         });
+}
+
+bool can_serve(const GroupState& state) {
+  const View* latest = find_latest_view(state);
+  const VoterLink& own_link = state.links.at(state.get_own_id());
+  return latest != nullptr && latest->voters.contains(own_link.get_voter()) && state.health == Health::healthy &&
+         !state.is_leaving && !own_link.get_journal().has_failed && can_get_log(state, *latest) &&
+         has_connected_quorum(state, latest->voters, own_link, has_working_disk);
+}
+
+std::vector<Delivery> list_offers(const GroupState& state) {
+  const Duration max_age = std::max(kNoiseLimit, 2 * kIdleIntervalCount * state.config.timers.heartbeat_interval);
+  std::vector<Delivery> offers;
+  for (const auto& [id, link] : state.links) {
+    for (const auto& [relay, offer] : link.get_vote().offers) {
+      const TimePoint time = link.get_request_time() - link.get_vote().relay_silences.at(relay);
+      if (relay != state.config.self.relay && time > state.now - max_age) offers.push_back(offer);
+    }
+  }
+  return offers;
 }
 
 bool may_be_superseded(const GroupState& state, const View& latest) {
@@ -160,7 +189,8 @@ QuorumStatus make_quorum_status(const GroupState& state) {
     status.voters.push_back(
         {format_voter_name(id), get_voter_stage(state, link, latest),
          id == state.get_own_id() || link.is_reachable_on(Network::control, state.get_running_time()),
-         contains_id(media_voters, link), link.get_round_trip(), is_journal_listed(state, &link)});
+         contains_id(media_voters, link), link.get_round_trip(), is_journal_listed(state, &link),
+         latest != nullptr && latest->voters.contains(id) && is_omitted(state, id)});
     if (!is_witness(id) && (latest == nullptr || !can_take_over(state, latest->voters, link, is_not_active))) {
       status.relays_without_quorum.push_back(static_cast<RelayId>(id));
     }

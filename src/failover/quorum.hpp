@@ -33,8 +33,12 @@ bool has_connected_quorum(
 bool has_working_disk(const VoterLink& link);
 // Returns whether `relay` could forward the media that the active forwards.
 bool can_forward_media(const GroupState& state, const VoterLink& relay);
-// Returns whether a relay among the voters of `view` is silent here, while another voter receives its requests.
-bool has_hidden_relay(const GroupState& state, const View& view);
+// Returns whether this relay reaches a listed journal of `view`, or all voters that had one.
+bool can_get_log(const GroupState& state, const View& view);
+// Returns whether this relay could be elected, get the log, commit and forward.
+bool can_serve(const GroupState& state);
+// Returns the VoteRequest::offer of the other relays, once for each voter that has just received it.
+std::vector<Delivery> list_offers(const GroupState& state);
 // Returns whether the network knows a higher epoch than `latest`, and a relay among its voters is silent. That relay
 // may have recovered the group, and the two would then outbid each other without end.
 bool may_be_superseded(const GroupState& state, const View& latest);

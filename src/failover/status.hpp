@@ -39,6 +39,8 @@ struct VoterStatus {
   Duration round_trip{};
   // The view lists its current journal.
   bool is_listed = false;
+  // The view names it, but the configuration of a running relay does not.
+  bool is_omitted = false;
 };
 
 // As this relay sees it. A failure is survived if some relay holds a lease and can forward afterwards.

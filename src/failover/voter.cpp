@@ -18,8 +18,8 @@ Voter::Voter(Vote stored_vote, Incarnation new_incarnation, TimePoint now)
 
 Heartbeat Voter::handle_request(const Heartbeat& request, TimePoint now) {
   const auto sender = static_cast<RelayId>(request.sender);
-  if (is_new_request(request)) newest_requests_[sender] = {request.requester, request.timestamp, now};
   const auto& body = std::get<VoteRequest>(request.body);
+  if (is_new_request(request)) newest_requests_[sender] = {request.requester, request.timestamp, now, body.offer};
   Duration grant_duration{};
   if (body.ballot && *body.ballot >= vote_.promised) {
     // A lease counts from the sending of its request, which precedes the receipt of the newest one.
@@ -65,6 +65,7 @@ Heartbeat Voter::make_reply(const Heartbeat& request, Duration grant_duration, T
   for (const auto& [relay, receipt] : newest_requests_) {
     if (now - receipt.time < kAbsenceTimeout && reply.relay_silences.size() < kMaxRelayCount) {
       reply.relay_silences[relay] = now - receipt.time;
+      if (receipt.offer) reply.offers[relay] = *receipt.offer;
     }
   }
   return {.group = request.group,

@@ -50,6 +50,7 @@ class Voter {
     // On the requester's clock.
     TimePoint timestamp;
     TimePoint time;
+    std::optional<Delivery> offer;
   };
 
   struct Write {

@@ -67,7 +67,9 @@ void add_failover_metrics(MetricList& list, const failover::Status& status, fail
   list.add_gauge("pomona_epoch", "Epoch of the view", to_underlying(view.epoch));
   list.add_gauge("pomona_standbys", "Standbys that the view lists", view.standbys.size());
   list.add_gauge("pomona_unhealthy_standbys", "Standbys that could not take over",
-                 std::ranges::count_if(view.standbys, [&](failover::Member standby) { return !is_standby_healthy(status, self, standby); }));
+                 std::ranges::count_if(view.standbys, [&](failover::Member standby) {
+                   return !is_standby_healthy(status, self, standby);
+                 }));
   list.add_gauge("pomona_lease_held", "1 on an active that holds its lease", status.has_lease);
   list.add_gauge("pomona_lease_duration_seconds", "Lease, as adapted to recent stalls",
                  to_seconds(status.lease_duration));

@@ -318,6 +318,17 @@ TEST(CtlStatus, SecondVoterOfARecoveredGroupIsReadyOnceItHasTheLog) {
   EXPECT_FALSE(ctl::check_readiness(options, status));
 }
 
+TEST(CtlStatus, ReplacementIsNotCompleteWhileTheRemovedVoterVotes) {
+  boost::json::value status = boost::json::parse(R"({"standbys": ["relay-1"], "engines": [], "voters": [
+      {"state": "voting"}, {"name": "relay-1", "state": "voting", "omitted": true}, {"state": "unreachable"}]})");
+  const ctl::ReadinessOptions options{.min_engine_count = 0, .min_voter_count = 2, .max_voter_count = 2};
+  const Result<> readiness = ctl::check_readiness(options, status);
+  ASSERT_FALSE(readiness);
+  EXPECT_THAT(readiness.error(), HasSubstr(R"("relay-1" is still a voter)"));
+  status.at_pointer("/voters/1/omitted") = false;
+  EXPECT_TRUE(ctl::check_readiness(options, status));
+}
+
 TEST(CtlStatus, AcceptsARelayThatHasNoVoters) {
   const boost::json::value status =
       boost::json::parse(R"({"name": "relay-0", "standbys": ["relay-1"], "engines": [], "failovers": []})");

@@ -1,7 +1,8 @@
 pomona_add_test(failover_test pomona_replication)
 target_sources(failover_test PRIVATE simulated_group.cpp)
 # The random schedules take longest, so each kind runs beside the other tests.
-set_tests_properties(failover_test PROPERTIES ENVIRONMENT GTEST_FILTER=-RandomFaults.*)
+set_tests_properties(failover_test PROPERTIES ENVIRONMENT GTEST_FILTER=-RandomFaults.*:LastingFaults.*)
+add_test(NAME failover_lasting_faults COMMAND failover_test --gtest_brief=1 --gtest_filter=LastingFaults.*)
 foreach(index RANGE 2)
   add_test(NAME failover_random_faults_${index} COMMAND failover_test --gtest_brief=1 --gtest_filter=RandomFaults.*)
   set_tests_properties(failover_random_faults_${index} PROPERTIES

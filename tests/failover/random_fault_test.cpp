@@ -1,6 +1,7 @@
 // Random fault schedules. POMONA_FIRST_SEED and POMONA_SEED_COUNT select the seeds; a seed replays exactly.
 #include <gtest/gtest.h>
 
+#include "tests/failover/seed_range.hpp"
 #include "tests/failover/simulated_group.hpp"
 
 namespace pomona::failover {
@@ -12,11 +13,6 @@ enum class ScheduleKind : std::uint8_t { intact_disks, lost_disks, voter_changes
 using Backups = std::array<std::vector<Vote>, SimulatedGroup::kMaxNodeCount>;
 
 constexpr Duration kMaxFaultDuration = 1500ms;
-
-std::uint64_t get_environment_number(const char* name, std::uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::stoull(text) : default_value;
-}
 
 // Most durations are near the timeouts.
 Duration draw_fault_duration(SimulatedGroup& group) {
@@ -210,10 +206,8 @@ void run_schedule(std::uint64_t seed, ScheduleKind kind) {
 }
 
 void run_schedules(ScheduleKind kind) {
-  const std::uint64_t first_seed = get_environment_number("POMONA_FIRST_SEED", 1);
-  const std::uint64_t seed_count = get_environment_number("POMONA_SEED_COUNT", 100);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
-    run_schedule(seed, kind);
+  for (const std::uint64_t seed : read_seed_range(100)) {
+    if (!testing::Test::HasFailure()) run_schedule(seed, kind);
   }
 }
 

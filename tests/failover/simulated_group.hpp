@@ -112,6 +112,8 @@ class SimulatedGroup : private Witness::Storage {
 
   TimePoint get_time() const { return now_; }
   TimePoint get_local_time(int index) const { return now_ + get_relay(index).clock_offset; }
+  // Each entry's value is its number.
+  std::uint64_t get_entry_count() const { return entry_count_; }
   int get_node_count() const { return size.relay_count + size.witness_count; }
   // Returns Config::voters.
   std::vector<VoterAddress> list_voters(int relay_index) const;

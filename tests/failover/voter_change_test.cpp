@@ -102,6 +102,7 @@ TEST_F(VoterChangeTest, RemovedStandbyStaysUntilItsReplacementHasTheLog) {
   EXPECT_EQ(count_voters(), 4U);
   EXPECT_TRUE(chosen_view.has_standby(get_relay(1).member));
   EXPECT_TRUE(get_coordinator(0).get_status().quorum.survives_active);
+  EXPECT_TRUE(get_coordinator(0).get_status().quorum.voters.at(1).is_omitted);
 
   set_voter_configured(2, 1, false);
   start_node(2);

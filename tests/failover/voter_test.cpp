@@ -164,5 +164,42 @@ TEST(HeartbeatCodec, LargestHeartbeatFitsInOneFrameAndLargestVoteInOneSector) {
   EXPECT_LE(kFileHeaderSize + encode_vote(vote).size(), 512U);
 }
 
+// Eight of nine voters are being replaced. The removed ones that a quorum does not need are no longer listed.
+TEST(HeartbeatSize, LargestReplyFits) {
+  constexpr Incarnation kIncarnation{UINT64_MAX};
+  const Ballot ballot{1000, 1'000'000, kIncarnation};
+  View view{Epoch{1'000'000}, 100'000'000, EpochCause::switchover, {RelayId{1}, kIncarnation}, {}, kFeatureLevel};
+  RelayState relay{.incarnation = kIncarnation,
+                   .delivery = {1, 1, 0.5, 1, 200, 200},
+                   .lease_duration = kMaxLeaseDuration,
+                   .group_time = std::chrono::years(20),
+                   .switchover_id = 100,
+                   .media_reply_ages = {1s, 1s, 1s}};
+  VoteReply vote{kIncarnation, ballot, ballot, {}, kMaxLeaseDuration, kMaxLeaseDuration};
+  vote.journal = {kIncarnation, kIncarnation, view.epoch, view.epoch, 1ULL << 40, true, true};
+  for (std::uint8_t number = 1; number <= 9; ++number) {
+    for (const VoterId id : {VoterId{number}, make_witness_id(number)}) {
+      if (id == make_witness_id(1)) continue;
+      if (number <= 5) view.voters.current.push_back({id, kIncarnation});
+      if (number == 1 || number > 5) {
+        view.voters.next.push_back({id, kIncarnation});
+        relay.configured_voters.push_back(id);
+        if (is_witness(id)) relay.witness_fingerprints[id] = UINT32_MAX;
+      }
+      if (number == 1 || number > 5 || (is_witness(id) && number > 1)) view.journals[id] = kIncarnation;
+      relay.connected_voters.push_back(id);
+    }
+    if (number > 5) view.standbys.push_back({RelayId{number}, kIncarnation});
+    if (number > kMaxRelayCount) continue;
+    vote.relay_silences[RelayId{number}] = kAbsenceTimeout;
+    vote.offers[RelayId{number}] = relay.delivery;
+  }
+  relay.media_voters = relay.connected_voters;
+  relay.view = vote.view = view;
+  const TimePoint time{std::chrono::years(10)};
+  const Heartbeat reply{GroupId{255}, VoterId{1}, VoterId{2}, kIncarnation, time, time, relay, vote};
+  EXPECT_LE(HeartbeatCodec("secret").encode_heartbeat(reply).size(), kMaxHeartbeatSize);
+}
+
 }  // namespace
 }  // namespace pomona::failover

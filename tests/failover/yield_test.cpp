@@ -48,6 +48,23 @@ TEST_F(YieldTest, ActiveStaysIfNoRelayHasLogLinks) {
   EXPECT_EQ(measure_outage(3s), 0ms);
 }
 
+// Its own vote renews the lease, but no eviction can be chosen.
+TEST_F(YieldTest, ActiveWhoseMajorityHasAHungDiskYieldsToARelayThatItDoesNotReach) {
+  set_partitioned(0, 1);
+  advance_time(100ms);
+  disks[0].sync_delay = 1h;
+  journals[0].sync_error = "a sync hangs";
+  kill_node(2);
+  EXPECT_LT(measure_outage(500ms), 100ms);
+  EXPECT_TRUE(is_serving(1));
+}
+
+TEST_F(YieldTest, ActiveKeepsForwardingIfTheOtherRelaysWouldDeliverLess) {
+  for (const int index : {1, 2}) get_coordinator(index).set_media_measurement({.is_gateway_silent = true});
+  block_log_links(0);
+  EXPECT_EQ(measure_outage(), 0ms);
+}
+
 using TwoRelaysAndAWitnessTest = SizedGroupTest<2, 1>;
 
 TEST_F(TwoRelaysAndAWitnessTest, RelayThatWaitsForTheLogYieldsToOneThatOnlyTheWitnessReaches) {
@@ -58,7 +75,7 @@ TEST_F(TwoRelaysAndAWitnessTest, RelayThatWaitsForTheLogYieldsToOneThatOnlyTheWi
   reboot_node(2);
   ASSERT_LT(wait_until([&] { return has_lease(1); }), 1s);
   set_partitioned(0, 2, false);
-  EXPECT_LT(wait_until([&] { return is_serving(0); }), 1300ms);
+  EXPECT_LT(wait_until([&] { return is_serving(0); }), 400ms);
   EXPECT_EQ(measure_outage(), 0ms);
 }
 
