@@ -142,6 +142,12 @@ bool Stream::is_anchored() const {
   return mapping_ && parameters_.pin_token != PinToken::none && mapping_->anchor.pin_token == parameters_.pin_token;
 }
 
+// Only `hot_` has the source of a local anchor that the new pin has canceled.
+bool Stream::is_source_of_earlier_pin(Ssrc ssrc) const {
+  return mapping_ && !is_anchored() &&
+         ((has_mapping() && ssrc == mapping_->anchor.source_ssrc) || ssrc == Ssrc{hot_.source_ssrc});
+}
+
 bool Stream::is_current_source(Ssrc ssrc) const { return is_anchored() && ssrc == mapping_->anchor.source_ssrc; }
 
 bool Stream::is_previous_source(Ssrc ssrc) const {

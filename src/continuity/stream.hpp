@@ -246,6 +246,7 @@ class Stream {
   bool has_anchor_of_earlier_pin() const {
     return has_mapping() && mapping_->anchor.pin_token != parameters_.pin_token;
   }
+  bool is_source_of_earlier_pin(Ssrc ssrc) const;
   bool is_current_source(Ssrc ssrc) const;
   bool is_previous_source(Ssrc ssrc) const;
   std::uint32_t get_clock_rate() const;
@@ -350,8 +351,10 @@ class Stream {
   RtpCounters passed_;
   std::uint16_t revision_ = 0;
   // Clear if the only report of `received_epoch_` is a final one.
-  bool has_received_limits_ = false;
-  // Whether the latest report is a ReportKind::final_packet, and then its values.
+  bool has_received_limits_ : 1 = false;
+  // Whether the latest report is a ReportKind::upper_bound.
+  bool is_reported_silent_ : 1 = false;
+  // Whether it is a ReportKind::final_packet, and then its values.
   bool has_final_report_ = false;
   std::uint16_t final_sequence_offset_ = 0;
   ShortLead final_lead_{};

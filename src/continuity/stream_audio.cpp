@@ -20,7 +20,7 @@ Verdict Stream::translate_audio(InputPacket& packet, const Context& context) {
     if (!is_anchored() && local_.sequencer.is_restart_candidate(packet.get_arrival()))
       return Verdict::unconfirmed_source;
     // A source that goes on under a new pin, as that of a call that has moved, may have had this packet overtaken.
-    if (has_anchor_of_earlier_pin() && packet.header.ssrc == mapping_->anchor.source_ssrc && local_.has_sent_packet &&
+    if (is_source_of_earlier_pin(packet.header.ssrc) && local_.has_sent_packet &&
         packet.arrival_time - get_audio_time() < kMaxDelayAcrossPins &&
         is_late_audio(map_counters(packet.header), context.now)) {
       return Verdict::late_or_duplicate;

@@ -32,6 +32,7 @@ Verdict Stream::start_local_anchor(InputPacket& packet, StreamTime now) {
   const RtpCounters start{anchor.first_sequence, anchor.first_timestamp};
   if (local_.proposal->is_provisional() || !is_bounded_by_commit(start, now)) return Verdict::hold;
   local_.has_local_anchor = true;
+  hot_.source_ssrc = to_underlying(anchor.source_ssrc);
   hot_.sequence_offset = anchor.sequence_offset;
   emit_audio(packet, start);
   return Verdict::forward;

@@ -118,9 +118,17 @@ std::optional<Verdict> Stream::check_first_audio(const InputPacket& packet, RtpC
                                                  const Context& context) {
   const StreamTime takeover_time = context.predecessor_end_time + context.predecessor_clock_lead.value_or(0ms);
   const SteadyState state = make_resume_state(takeover_time);
-  // A stream with jitter usually resumes with its next packet, but a switchover must not lose this one.
+  // A stream with jitter usually resumes with its next packet.
   const bool is_late = may_be_overtaken(state, counters.timestamp, takeover_time.count());
   if (is_late && !context.follows_switchover) return restart_if_confirmed(packet, context);
+  // An active that has sent no packet has no final report. Otherwise that report is lost. The previous active's frames
+  // come in a burst, so the next one would confirm any copy.
+  const bool may_have_sent_nothing =
+      is_reported_silent_ || abs(takeover_time - mapping_->anchor.time) < kMaxDelayAcrossTakeover;
+  if (is_late && !may_have_sent_nothing &&
+      packet.arrival_time < context.predecessor_end_time + kMaxDelayAcrossTakeover) {
+    return Verdict::late_or_duplicate;
+  }
   if (is_late || subtract_serial(counters.timestamp, state.highest_timestamp) <= 0 ||
       may_have_stepped_back(state, counters.sequence - state.highest_sequence, counters.timestamp)) {
     return propose_anchor(packet.get_arrival(), packet.clock_rate, context);
@@ -175,6 +183,7 @@ bool Stream::receive_position(const PositionReport& report, Epoch epoch) {
                                   (is_final && (!mapping_ || report.position.time - mapping_->position.time >= 0ms));
   if (!is_newer || !applies_to_mapping) return false;
   has_final_report_ = is_final;
+  is_reported_silent_ = report.kind == ReportKind::upper_bound;
   if (!has_final_report_ || epoch != received_epoch_ || interval > kPositionLifetime) {
     received_position_ = report.position;
     received_epoch_ = epoch;

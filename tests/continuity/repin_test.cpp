@@ -47,6 +47,15 @@ TEST_F(RepinTest, AudioPrecedesTheCommitOfItsAnchor) {
   EXPECT_EQ(get_timestamp_step(11), 160);
 }
 
+TEST_F(RepinTest, OvertakenPacketIsDroppedAfterAFurtherPinHasCanceledTheAnchor) {
+  const TestPacket overtaken_packet = second_source.make_audio(context.now - 20ms);
+  send_first_packet();
+  repin_call();
+  advance_time(60ms);
+  EXPECT_EQ(send_packet(overtaken_packet), Verdict::late_or_duplicate);
+  EXPECT_EQ(send_packet(second_source.make_audio(context.now)), Verdict::forward);
+}
+
 TEST_F(RepinTest, AudioStopsAtTheEndOfTheCommittedWindow) {
   send_audio(second_source, 1500, 5ms);
   EXPECT_TRUE(stream.is_proposal_awaited());

@@ -97,6 +97,21 @@ TEST_F(StreamLimitTest, SwitchoverWithoutAFinalReportLosesAtMostTheOvertakenOneO
   EXPECT_EQ(find_violation(), "");
 }
 
+TEST_F(StreamLimitTest, SwitchoverWithoutAFinalReportRepeatsNoPacket) {
+  send_audio(source, 3);
+  const TestPacket packet = source.make_audio(context.now + 20ms);
+  advance_time(20ms);
+  send_packet(packet);
+  send_audio(source, 1);
+  take_over();
+  context.follows_switchover = true;
+  const std::size_t packet_count = output.size();
+  send_packet(packet);
+  EXPECT_EQ(output.size(), packet_count);
+  send_audio(source, 5);
+  EXPECT_EQ(output.size(), packet_count + 5);
+}
+
 TEST_F(StreamLimitTest, ClockThatStopsJustAfterATakeoverRepeatsAtMostOneTimestamp) {
   TestPacket packet = source.make_audio(context.now);
   advance_time(2ms);
