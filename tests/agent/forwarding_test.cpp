@@ -235,7 +235,8 @@ TEST_F(RtpengineTest, KernelForwardingNeedsNoSocketOfTheAgentAndSurvivesTheRemov
                   to_string(engine_config.media_address), kLastRtpenginePort));
   relay.send_message(make_session(1));
   expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
-  network->run_command("tc qdisc delete dev lo clsact");
+  // The kernel refuses the deletion while the agent's periodic check of its filters holds the qdisc.
+  network->run_command("timeout 10 sh -c 'until tc qdisc delete dev lo clsact; do :; done'");
   expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
 }
 
