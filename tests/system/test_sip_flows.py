@@ -162,12 +162,13 @@ def test_bytes_after_a_message_without_a_body_are_no_sdp(cluster: Cluster, suffi
     end_call(cluster, caller, callee)
 
 
-@pytest.mark.parametrize("first_part", ["", "--part\r\nContent-Type: application/isup\r\n\r\n\1\0\2\r\n"],
-                         ids=["text", "binary"])
-def test_message_with_two_sdp_parts_is_not_forwarded(cluster: Cluster, first_part: str) -> None:
+@pytest.mark.parametrize("first_part, second_start", [
+    ("", "v=0"), ("", " v=0"), ("--part\r\nContent-Type: application/isup\r\n\r\n\1\0\2\r\n", "v=0")],
+    ids=["text", "indented", "binary"])
+def test_message_with_two_sdp_parts_is_not_forwarded(cluster: Cluster, first_part: str, second_start: str) -> None:
     def make_body(phone: Phone) -> str:
         body = phone.make_multipart_body()
-        return first_part + body.removesuffix(LOCATION_PART) + "\r\n" + body.replace("v=0", " v=0")
+        return first_part + body.removesuffix(LOCATION_PART) + "\r\n" + body.replace("v=0", second_start)
 
     caller, callee = Phone(cluster), Phone(cluster)
     caller.start_call(callee.make_uri(), make_body(caller))
