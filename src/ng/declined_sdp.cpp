@@ -3,13 +3,14 @@
 #include <fmt/format.h>
 
 #include "common/text.hpp"
+#include "sdp/description.hpp"
 
 namespace pomona::ng {
 
 std::string make_declined_sdp(std::string_view text) {
   std::string_view origin = "o=- 0 0 IN IP4 0.0.0.0";
   std::string media_lines;
-  while (!text.empty()) {
+  while (!text.empty() && media_lines.size() < sdp::kMaxDescriptionSize) {
     const std::size_t length = std::min(text.find_first_of("\r\n"), text.size());
     std::string_view line = trim_whitespace(text.substr(0, length));
     text.remove_prefix(std::min(length + 1, text.size()));

@@ -7,6 +7,10 @@ namespace {
 
 using Lines = std::span<const Line>;
 
+// Each stream is read with all lines of the session, and a rewritten line can be longer. These bound the time of the
+// one, and keep the other within a datagram.
+constexpr std::size_t kMaxLineCount = 1024;
+constexpr std::uint32_t kMaxMediaLineCount = 64;
 constexpr std::size_t kMaxMediaTypeLength = 32;
 constexpr std::size_t kMaxLabelLength = 256;
 constexpr auto kOpaqueProtocols =
@@ -233,6 +237,10 @@ Result<Description> parse_description(std::string_view text, const Codecs& offer
   }
   Description description{.text = text};
   split_lines(description);
+  if (description.lines.size() > kMaxLineCount || description.get_line_count() > kMaxMediaLineCount) {
+    return make_error("it has {} lines and {} m= lines; the limits are {} and {}", description.lines.size(),
+                      description.get_line_count(), kMaxLineCount, kMaxMediaLineCount);
+  }
   // A session may start without streams (RFC 3264, section 5).
   if (description.get_line_count() == 0 && std::ranges::count(description.lines, 't', &Line::type) == 0)
     return make_error("{:?} has no m= line", text.substr(0, 40));

@@ -521,5 +521,15 @@ TEST_F(SipKeys, NewTagContinuesADialogOnlyWithoutASignOfAnotherFork) {
   }
 }
 
+TEST_F(SipKeys, SdpWithThousandsOfLinesIsRefusedWithinOneDatagram) {
+  for (const auto& [line, count] : {std::pair("c=\n", 5000), {"m=\n", 5000}, {"m=\n", 64}}) {
+    SipMessage invite = invite_;
+    for (int index = 0; index < count; ++index) invite.sdp += line;
+    EXPECT_THAT(get_sdp(forward(invite)), HasSubstr("the limits are 1024 and 64")) << line << count;
+    forward(invite, {"expect-refusal"});
+    EXPECT_LT(replies.at(0).payload.size(), 65507) << line << count;
+  }
+}
+
 }  // namespace
 }  // namespace pomona::test
