@@ -52,6 +52,8 @@ struct SetLeg {
   // Nothing is sent to the SBC until a packet from `remote` or `remote_rtcp` has arrived, which SourceConfirmed
   // reports.
   bool awaits_source = false;
+  // If it changes, awaits_source begins anew, and the packets of the next kCandidateDuration do not count.
+  std::uint8_t challenge_number = 0;
   // Signaled endpoints that may replace `remote`, or unspecified ones. Their RTP is dropped; see CandidateHeard.
   static constexpr std::size_t kCandidateCount = 2;
   std::array<Endpoint, kCandidateCount> candidates{};
@@ -187,8 +189,9 @@ struct CandidateHeard {
 // Exceeds the pauses of a sender with silence suppression.
 inline constexpr Duration kHolderTimeout = 2s;
 
-// Answered by `report` if the leg in `slot`, which holds report.source, is silent: it has received nothing since it got
-// that endpoint or awaits_source, or for kHolderTimeout. A leg from before the activation counts as heard at that time.
+// Answered by `report` if the leg in `slot`, which holds report.source, is silent: it has received nothing for
+// kHolderTimeout, or has failed to confirm itself. A leg counts as heard when it got that endpoint, and at the activation.
+// After a shorter silence, the leg sends nothing until its next packet, or until kHolderTimeout after the last check.
 struct CheckHolder {
   LegSlot slot{};
   CandidateHeard report;
@@ -267,6 +270,7 @@ inline constexpr Duration kIdleReportInterval = 2s;
 struct SourceConfirmed {
   LegSlot slot{};
   Ssrc ssrc{};
+  std::uint8_t challenge_number = 0;
 };
 
 inline constexpr Duration kWrongSourceDuration = 2s;

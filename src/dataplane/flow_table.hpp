@@ -73,10 +73,10 @@ struct alignas(kCacheLineSize) Leg {
   bool needs_source_report : 1 = false;
   // The slot is in the queue of proposals to send.
   bool is_proposal_queued : 1 = false;
-  // A packet has arrived from the present `remote`, as of the last record_activity(). A standby assumes so.
-  bool has_heard_remote : 1 = false;
   // The standbys should get its QualityMeter's measurements with the next position.
   bool has_new_quality : 1 = false;
+  // Of the latest SetLeg.
+  std::uint8_t challenge_number = 0;
   std::uint32_t swept_sent_packet_count = 0;
   PayloadTypeTable remote_payload_types;
   continuity::RtcpTranslator rtcp_translator;
@@ -90,10 +90,12 @@ struct alignas(kCacheLineSize) Leg {
   bool select_audio_type(std::uint8_t payload_type);
   bool is_direct() const { return inbound.engine == kNoEngine; }
   bool has_confirmed_source() const { return needs_source_report && !inbound.awaits_source; }
+  void set_awaits_source(bool awaits_source) {
+    inbound.awaits_source = awaits_source;
+    outbound.remote_port = sends_rtp_to_remote && !awaits_source ? inbound.remote_port : 0;
+  }
   void record_activity(TimePoint now) {
-    if (!std::exchange(inbound.has_received, false)) return;
-    activity_time = now;
-    has_heard_remote = true;
+    if (std::exchange(inbound.has_received, false)) activity_time = now;
   }
 };
 

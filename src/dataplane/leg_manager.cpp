@@ -21,15 +21,15 @@ void LegManager::set_leg(const SetLeg& command) {
 
   const Endpoint remote = command.remote.is_specified() ? command.remote : Endpoint{};
   const bool has_same_remote = remote == Endpoint{leg.inbound.remote_address, leg.inbound.remote_port};
-  const bool awaits_source = command.awaits_source && !(has_same_remote && leg.has_confirmed_source());
+  const bool awaits_source = sources_.update_confirmation(leg, command, has_same_remote);
   leg.needs_source_report = command.awaits_source;
+  leg.challenge_number = command.challenge_number;
   leg.sends_rtp_to_remote = command.sends_rtp_to_remote;
   leg.remote_payload_types = command.remote_payload_types;
   if (leg.inbound.maps_payload_types) payload_type_maps_.erase(command.slot);
   const bool maps_payload_types = peer && !peer->payload_types.is_empty();
   if (maps_payload_types) payload_type_maps_.emplace(command.slot, peer->payload_types);
   if (!has_same_remote || command.idle_timeout_s != leg.idle_timeout_s) leg.activity_time = context_.now;
-  if (!has_same_remote) leg.has_heard_remote = !context_.role.is_active;
   sbcs_.replace_address(leg.inbound.remote_address, remote.address);
   leg.idle_timeout_s = command.idle_timeout_s;
   leg.inbound = {.pin_token = command.pin_token,
@@ -41,7 +41,6 @@ void LegManager::set_leg(const SetLeg& command) {
                  .leg_index = command.leg_index,
                  .maps_payload_types = maps_payload_types,
                  .has_received = leg.inbound.has_received && has_same_remote,
-                 .awaits_source = awaits_source,
                  .is_filtered = blocker_.set_filter(command, context_.now),
                  .is_opaque = command.is_opaque,
                  .statistics = leg.inbound.statistics};
@@ -49,10 +48,10 @@ void LegManager::set_leg(const SetLeg& command) {
   leg.outbound = {.pin_token = stream_token,
                   .remote_address = remote.address,
                   .ssrc = command.ssrc,
-                  .remote_port = command.sends_rtp_to_remote && !awaits_source ? remote.port : std::uint16_t{0},
                   .next_hop = neighbors_.acquire_next_hop(remote.address),
                   .engine = engine,
                   .sent_packet_count = leg.outbound.sent_packet_count};
+  leg.set_awaits_source(awaits_source);
   leg.rtcp_mux = command.rtcp_mux;
   leg.remote_rtcp = command.rtcp_mux || !remote.is_specified() ? remote : command.remote_rtcp;
   leg.rtcp_next_hop = neighbors_.acquire_next_hop(leg.remote_rtcp.address);
@@ -83,11 +82,6 @@ void LegManager::set_pins(const SetPins& command) {
     leg->stream.set_pin(entry.pin_token, get_active_epoch());
     release_held_frames(*leg);
   });
-}
-
-void LegManager::confirm_source(Leg& leg) {
-  leg.inbound.awaits_source = false;
-  if (leg.sends_rtp_to_remote) leg.outbound.remote_port = leg.inbound.remote_port;
 }
 
 void LegManager::check_holder(const CheckHolder& command) {
@@ -280,8 +274,9 @@ void LegManager::sweep_leg(Leg& leg) {
   pool_.expire_frames(leg.held_frames);
   leg.stream.check_window(context_.stream_context);
   if (leg.stream.has_unsent_proposal()) queue_proposal(leg);
+  if (leg.inbound.awaits_source) sources_.expire_muting(leg);
   if (leg.has_confirmed_source() && context_.has_bulk_event_space()) {
-    context_.queue_event(SourceConfirmed{*leg.slot, leg.outbound.ssrc});
+    context_.queue_event(SourceConfirmed{*leg.slot, leg.outbound.ssrc, leg.challenge_number});
   }
 
   leg.has_new_quality |=

@@ -25,7 +25,6 @@ class LegManager {
   void report_final_statistics(LegSlot slot);
   void clear_leg(LegSlot slot);
   void clear_legs();
-  static void confirm_source(Leg& leg);
   void check_holder(const CheckHolder& command);
   SourceMonitor& get_source_monitor() { return sources_; }
   PacketBlocker& get_blocker() { return blocker_; }

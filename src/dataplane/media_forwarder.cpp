@@ -120,7 +120,7 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
     // Keepalives that are not RTP (RFC 6263) count as activity too.
     flow.has_received = true;
     if (flow.awaits_source) [[unlikely]] {
-      LegManager::confirm_source(leg);
+      legs_.get_source_monitor().confirm_source(leg);
     }
   } else if (is_rtcp_port || !legs_.get_source_monitor().handle_packet(leg, frame.source, frame.media)) {
     return context_.count_drop(DropReason::wrong_source);

@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "dataplane/leg_manager.hpp"
 
 namespace pomona::dataplane {
 namespace {
@@ -88,7 +87,7 @@ void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::
     const continuity::LegPosition& position = batch.positions[index];
     if (legs[index] != nullptr && legs[index]->stream.receive_position(position.report, batch.epoch) &&
         position.has_confirmed_source && is_current) {
-      LegManager::confirm_source(*legs[index]);
+      sources_.confirm_source(*legs[index]);
     }
   }
 }

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "continuity/position_message.hpp"
-#include "dataplane/flow_table.hpp"
+#include "dataplane/source_monitor.hpp"
 
 namespace pomona::dataplane {
 
@@ -19,8 +19,8 @@ constexpr bool is_position_port(std::uint16_t port) {
 
 class PositionExchange {
  public:
-  PositionExchange(WorkerContext& context, FlowTable& table, NeighborTable& neighbors, Transmitter& transmitter)
-      : context_(context), table_(table), neighbors_(neighbors), transmitter_(transmitter) {}
+  PositionExchange(WorkerContext& context, FlowTable& table, NeighborTable& neighbors, Transmitter& transmitter, SourceMonitor& sources)
+      : context_(context), table_(table), neighbors_(neighbors), transmitter_(transmitter), sources_(sources) {}
 
   void receive_datagram(Ipv4Address source, Bytes payload);
   // Sends the requests of a standby, or the reports of a forwarding active, that are due.
@@ -70,6 +70,7 @@ class PositionExchange {
   FlowTable& table_;
   NeighborTable& neighbors_;
   Transmitter& transmitter_;
+  SourceMonitor& sources_;
   const Authenticator key_{context_.config.cluster_secret, continuity::kPositionKeyPurpose};
   const std::uint8_t worker_count_ = context_.shared.channels.size();
 

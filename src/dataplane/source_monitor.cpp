@@ -6,6 +6,8 @@ namespace {
 // The most that one packet adds to a burst. So neither a few stray packets, nor those that a stalled worker reads late,
 // add up to kCandidateDuration.
 constexpr Duration kMaxPacketInterval = 40ms;
+// After this, a holder whose endpoint sends to another leg may be the wrong one. It exceeds the usual ptimes.
+constexpr Duration kMinHolderSilence = kCandidateDuration / 2;
 
 }  // namespace
 
@@ -19,6 +21,31 @@ void SourceMonitor::set_candidates(const SetLeg& command) {
     Burst& burst = sources.candidates[index++];
     if (burst.source != candidate) burst = {candidate};
   }
+}
+
+bool SourceMonitor::update_confirmation(const Leg& leg, const SetLeg& command, bool has_same_remote) {
+  const bool is_challenge = command.awaits_source && has_same_remote && command.challenge_number != leg.challenge_number;
+  if (is_challenge) sources_[command.slot].challenge_end_time = context_.now + kCandidateDuration;
+  if (const auto entry = sources_.empty() ? sources_.end() : sources_.find(command.slot); entry != sources_.end()) {
+    Sources& sources = entry->second;
+    if (!command.awaits_source) sources.challenge_end_time = TimePoint::min();
+    if (command.awaits_source || !has_same_remote) sources.muting_end_time.reset();
+    if (sources.muting_end_time) return true;
+  }
+  return is_challenge || (command.awaits_source && !(has_same_remote && leg.has_confirmed_source()));
+}
+
+void SourceMonitor::confirm_source(Leg& leg) {
+  if (const auto entry = sources_.find(*leg.slot); entry != sources_.end()) {
+    if (context_.now < entry->second.challenge_end_time) return;
+    entry->second.muting_end_time.reset();
+  }
+  leg.set_awaits_source(false);
+}
+
+void SourceMonitor::expire_muting(Leg& leg) {
+  const auto entry = sources_.find(*leg.slot);
+  if (entry != sources_.end() && entry->second.muting_end_time.value_or(TimePoint::max()) <= context_.now) confirm_source(leg);
 }
 
 void SourceMonitor::remove_leg(LegSlot slot) {
@@ -70,11 +97,16 @@ void SourceMonitor::check_holder(Leg& holder, const CheckHolder& command) {
     return;
   }
   holder.record_activity(context_.now);
+  Sources& sources = sources_[command.slot];
+  const bool is_unconfirmed = holder.inbound.awaits_source && !sources.muting_end_time;
+  if (!is_unconfirmed && context_.now >= holder.activity_time + kMinHolderSilence) {
+    holder.set_awaits_source(true);
+    sources.muting_end_time = context_.now + kHolderTimeout;
+  }
   // The previous active may have received from the endpoint until the end.
-  const bool may_have_heard = holder.has_heard_remote || holder.activity_time < context_.activation_time;
-  const bool is_in_use = may_have_heard && !holder.inbound.awaits_source &&
-                         context_.now < std::max(holder.activity_time, context_.activation_time) + kHolderTimeout;
-  if (is_in_use || !context_.has_bulk_event_space()) return;
+  const TimePoint deadline = is_unconfirmed ? sources.challenge_end_time
+                                            : std::max(holder.activity_time, context_.activation_time) + kHolderTimeout;
+  if (context_.now < deadline || !context_.has_bulk_event_space()) return;
   CandidateHeard report = command.report;
   report.silent_holder = command.slot;
   context_.emit_event(report);

@@ -116,7 +116,7 @@ class Worker {
   LegManager legs_{context_, table_, neighbors_, sbcs_, pool_, backlog_};
   // Empty unless the port forwards in the kernel.
   std::optional<KernelFlows> kernel_flows_;
-  PositionExchange positions_{context_, table_, neighbors_, transmitter_};
+  PositionExchange positions_{context_, table_, neighbors_, transmitter_, legs_.get_source_monitor()};
   RepinHold repin_hold_{context_, table_, pool_, backlog_};
   DirectQueue direct_queue_{context_, table_};
   MediaForwarder forwarder_{context_,   table_,        legs_, repin_hold_,  engines_,

@@ -24,6 +24,8 @@ class Host {
   // Like is_drain_finished, except for the endpoints that are still draining, because their paths are slow.
   virtual bool has_drain_interval_ended(std::uint64_t number) const = 0;
 
+  // Mutes `leg` until its SBC shows that the call goes on, and starts a drain of its endpoints.
+  virtual void challenge_leg(const rules::Leg& leg) = 0;
   // Leads to Node::detach_silent_leg if `leg` receives nothing from its SBC.
   virtual void check_silence(const rules::Leg& leg, Endpoint endpoint) = 0;
   virtual void report_detached_call(const rules::Rule& rule) = 0;

@@ -24,10 +24,7 @@ std::optional<Message::Type> challenge_leg(Context& context, const rules::Leg& l
   if (request.mode() != proto::CLAIM_MODE_CHALLENGE || !is_rtp) return Message::KEPT;
   // Such a leg could not confirm itself.
   if (leg.direction == proto::RECVONLY) return Message::REFUSED;
-  if (leg.direction == proto::SENDRECV && !leg.is_unconfirmed) {
-    context.host.execute_command(
-        [&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(leg.slot)); });
-  }
+  if (leg.direction == proto::SENDRECV) context.host.challenge_leg(leg);
   return Message::KEPT;
 }
 
@@ -55,6 +52,10 @@ void handle_revocation(Context& context, Claimant& claimant, GroupId sender, con
     if (type == Message::REVOKED) type = compare_claims(request, contender);
   }
   if (!type) return;
+  // The claimant's SBC may use the endpoint as soon as its request is answered.
+  if (type == Message::KEPT && request.mode() == proto::CLAIM_MODE_CHALLENGE) {
+    return context.outbox.add_when_silent(sender, make_reply(request, *type));
+  }
   if (type != Message::REVOKED) return context.outbox.add_after_commit(sender, make_reply(request, *type));
 
   if (holder) context.detach_holder(endpoint);

@@ -56,6 +56,8 @@ struct Leg : LegDescription {
   bool is_unconfirmed : 1 = false;
   // See LegState.is_claim_pending.
   bool is_claim_pending : 1 = false;
+  // See LegState.challenge_number.
+  std::uint8_t challenge_number : 6 = 0;
   LegSlot slot{};
   Ssrc ssrc{};
   EncodedMapping mapping;

@@ -109,6 +109,8 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
       }
       return;
     }
+    case proto::Command::kChallengeLeg:
+      return challenge_leg(LegSlot{command.challenge_leg()}, observer);
     case proto::Command::kScheduleConfirmation:
     case proto::Command::kRebuildFreeSlots:
       return;
@@ -316,6 +318,15 @@ void RuleTable::set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver
   Rule& rule = modify_rule(slot);
   rule.get_leg(slot).is_unconfirmed = is_unconfirmed;
   observer.handle_rule_change(rule, rule.pin);
+}
+
+void RuleTable::challenge_leg(LegSlot slot, TableObserver& observer) {
+  Rule& rule = modify_rule(slot);
+  Leg& leg = rule.get_leg(slot);
+  leg.is_unconfirmed = true;
+  ++leg.challenge_number;
+  observer.handle_rule_change(rule, rule.pin);
+  for (const Endpoint endpoint : leg.list_held_endpoints()) observer.handle_endpoint_release(endpoint);
 }
 
 void RuleTable::set_claim_pending(LegSlot slot, bool is_pending, TableObserver& observer) {

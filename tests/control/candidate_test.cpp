@@ -133,5 +133,52 @@ TEST_F(CandidateTest, WrongSourceIsReportedAndCounted) {
   EXPECT_EQ(get_leg("a").remote.port, 1000);
 }
 
+class ChallengeTest : public CandidateTest {
+ protected:
+  static constexpr std::uint64_t kCallKey = 77;
+
+  ChallengeTest() {
+    create_call(describe_call("holder", 1000), 0);
+    execute_request(DeleteCall{.id = "other", .tombstone_keys = {kCallKey}});
+  }
+
+  // Sends a setup on the holder's port that may be a late copy, and returns how long its response takes.
+  Duration retry_setup(const std::string& id) {
+    const TimePoint start_time = now;
+    EXPECT_EQ(execute_request(CreateCall{.call = describe_call(id, 1000), .call_key = kCallKey}).outcome, Outcome::ok);
+    return now - start_time;
+  }
+
+  void confirm_holder(std::uint8_t challenge_number) {
+    const dataplane::SetLeg& leg = get_leg("holder");
+    get_active().events.emplace_back(dataplane::SourceConfirmed{leg.slot, leg.ssrc, challenge_number});
+    advance_time(20ms);
+  }
+};
+
+TEST_F(ChallengeTest, ResponseWaitsForTheLastPacketOfTheHolder) {
+  EXPECT_GE(retry_setup("retry"), Config{}.drain_interval);
+  EXPECT_TRUE(get_leg("holder").awaits_source);
+}
+
+TEST_F(ChallengeTest, ConfirmationOfAnEarlierChallengeDoesNotCountAfterARestart) {
+  retry_setup("first");
+  retry_setup("second");
+  restart_relays();
+  advance_time(20ms);
+  confirm_holder(1);
+  EXPECT_TRUE(get_leg("holder").awaits_source);
+  confirm_holder(2);
+  EXPECT_FALSE(get_leg("holder").awaits_source);
+}
+
+TEST_F(ChallengeTest, LogHasNoChallengeBelowFeatureLevel2) {
+  feature_level = FeatureLevel::release_0_3;
+  set_standbys({1, 2});
+  retry_setup("retry");
+  EXPECT_TRUE(get_leg("holder").awaits_source);
+  EXPECT_EQ(get_leg("holder").challenge_number, 0);
+}
+
 }  // namespace
 }  // namespace pomona::control

@@ -41,6 +41,19 @@ class SourceMonitorTest : public testing::Test, protected RelayHarness {
     return !reports.empty() && reports[0].silent_holder == leg.slot;
   }
 
+  void challenge_leg() {
+    leg.awaits_source = true;
+    ++leg.challenge_number;
+    submit_command(leg);
+  }
+
+  // Returns whether the engine's packets reach the SBC.
+  bool is_sending() {
+    sent = {};
+    for (int count = 0; count < 3; ++count) receive_frame(make_engine_frame(leg, make_rtp(++engine_packet_count_)));
+    return !sent.to_remote.empty();
+  }
+
   std::optional<Endpoint> query_wrong_source() {
     submit_command(QueryLegStatistics{1, leg.slot});
     return get_events<LegStatisticsReply>().back().statistics.wrong_source;
@@ -50,6 +63,7 @@ class SourceMonitorTest : public testing::Test, protected RelayHarness {
 
  private:
   std::uint16_t packet_count_ = 0;
+  std::uint16_t engine_packet_count_ = 0;
 };
 
 TEST_F(SourceMonitorTest, CandidateIsReportedAfterExactlyTheCandidateDurationAndIsNotForwarded) {
@@ -127,8 +141,54 @@ TEST_F(SourceMonitorTest, OfferedEndpointDoesNotConfirmTheLeg) {
   EXPECT_THAT(sent.to_remote, IsEmpty());
 }
 
-TEST_F(SourceMonitorTest, HolderIsSilentUntilItsFirstPacketAndAfterTheHolderTimeout) {
+TEST_F(SourceMonitorTest, LastPacketsOfAnEndedCallDoNotAnswerAChallenge) {
+  for (int count = 0; count < 2; ++count) {
+    send_audio({leg.remote}, 300ms);
+    ASSERT_TRUE(is_sending());
+    challenge_leg();
+    EXPECT_FALSE(is_silent_holder()) << "it has had no time to confirm itself";
+    send_audio({leg.remote}, kCandidateDuration);
+    EXPECT_FALSE(is_sending());
+    EXPECT_TRUE(is_silent_holder());
+  }
+  send_packet(leg.remote);
+  EXPECT_FALSE(is_silent_holder());
+  advance_time(kIdleReportInterval);
+  EXPECT_EQ(get_events<SourceConfirmed>().at(0).challenge_number, 2);
+}
+
+TEST_F(SourceMonitorTest, NewHolderIsMutedButKeepsItsEndpointUntilTheHolderTimeout) {
+  advance_time(kCandidateDuration);
+  ASSERT_TRUE(is_sending());
+  EXPECT_FALSE(is_silent_holder());
+  submit_command(leg);
+  EXPECT_FALSE(is_sending());
+  advance_time(kHolderTimeout - kCandidateDuration - 1ms);
+  EXPECT_FALSE(is_silent_holder());
+  advance_time(1ms);
   EXPECT_TRUE(is_silent_holder());
+}
+
+TEST_F(SourceMonitorTest, MutedHolderResumesWithItsNextPacketOrAfterTheRivalHasStopped) {
+  send_audio({leg.remote}, 100ms);
+  EXPECT_FALSE(is_silent_holder());
+  EXPECT_TRUE(is_sending());
+  for (const bool sends_packet : {true, false}) {
+    advance_time(kCandidateDuration);
+    EXPECT_FALSE(is_silent_holder());
+    EXPECT_FALSE(is_sending());
+    sends_packet ? send_audio({leg.remote}, 20ms) : advance_time(kHolderTimeout + kIdleReportInterval / 2);
+    advance_time(20ms);
+    is_sending();
+    advance_time(100ms);
+    EXPECT_FALSE(sent.to_remote.empty()) << "sends_packet=" << sends_packet;
+    send_packet(leg.remote);
+    is_silent_holder();
+  }
+}
+
+TEST_F(SourceMonitorTest, HolderIsSilentAfterTheHolderTimeout) {
+  advance_time(1s);
   send_packet(leg.remote);
   EXPECT_FALSE(is_silent_holder());
   advance_time(kHolderTimeout - 1ms);
@@ -159,6 +219,7 @@ TEST_F(SourceMonitorTest, PacketsBeforeAChallengeOrFromAnEarlierEndpointDoNotCou
   leg.remote = kOther;
   EXPECT_FALSE(is_silent_holder()) << "the worker does not have the holder's endpoint yet";
   submit_command(leg);
+  advance_time(kHolderTimeout);
   EXPECT_TRUE(is_silent_holder());
 }
 

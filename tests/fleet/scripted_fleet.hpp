@@ -154,6 +154,9 @@ class ScriptedGroup final : private Host, private rules::TableObserver {
   std::uint64_t start_drain() override { return (now_ + kDrainInterval).count(); }
   bool is_drain_finished(std::uint64_t number) const override { return now_ >= GroupTime(number); }
   bool has_drain_interval_ended(std::uint64_t number) const override { return is_drain_finished(number); }
+  void challenge_leg(const rules::Leg& leg) override {
+    execute_command([&](proto::Command& command) { command.set_challenge_leg(to_underlying(leg.slot)); });
+  }
   void check_silence(const rules::Leg& /*leg*/, Endpoint /*endpoint*/) override {}
   void report_detached_call(const rules::Rule& /*rule*/) override {}
   void send_datagram(Ipv4Address destination, std::string payload) override {

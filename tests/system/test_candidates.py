@@ -15,6 +15,8 @@ from test_operations import run_ctl
 PCMU = Format(0, "PCMU", 8000, "")
 # The 200 ms of a decision, and the 300 ms that P3 allows for a change of a rule.
 MAX_DECISION_TIME_S = 0.5
+# A new holder has this long to send its first packet. The displaced call is checked every 200 ms.
+HOLDER_TIMEOUT_S = 2
 
 
 @pytest.fixture(scope="module", params=["segment", "xdp"])
@@ -46,11 +48,12 @@ def test_live_call_regains_its_port_from_a_late_setup(cluster: Cluster) -> None:
     party = RtpEndpoint(cluster)
     _, party.relay_endpoint = create_echo_call(cluster, party)
     copy_ids = []
-    audio = make_audio(2000, ssrc=1)
+    audio = make_audio(3500, ssrc=1)
     received = exchange_packets({party: audio}, [(0.3, lambda: copy_ids.append(create_echo_call(cluster, party)[0]))])
     echo = received[party]
     assert audio[-1].payload in collect_payloads(echo)
-    assert max(second.time_s - first.time_s for first, second in zip(echo, echo[1:])) < MAX_DECISION_TIME_S
+    gap_s = max(second.time_s - first.time_s for first, second in zip(echo, echo[1:]))
+    assert HOLDER_TIMEOUT_S - 0.1 < gap_s < HOLDER_TIMEOUT_S + MAX_DECISION_TIME_S
     assert len({packet.ssrc for packet in echo}) == 1
     assert all(0 < (second.sequence_number - first.sequence_number) % 2**16 < 3000
                for first, second in zip(echo, echo[1:]))

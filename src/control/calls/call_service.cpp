@@ -190,7 +190,7 @@ PendingResponse CallService::execute(const CreateCall& request) {
   PendingResponse result = put_rule(std::move(state), call, *route, request.fingerprint);
   // No engine can refuse it, but the lack of a fence still can.
   if (is_direct && !responses_.is_holding()) result.undo.reset();
-  if (may_be_copy) challenge_holders(state_, *table_.find_rule(call.get_id()), claims);
+  if (may_be_copy) challenge_holders(*table_.find_rule(call.get_id()), claims, result);
   return result;
 }
 
@@ -234,8 +234,15 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   const std::optional<Route> route = select_route(update.call, rule);
   if (!route) return {.response = make_no_capacity(call)};
   PendingResponse result = update_rule(*rule, update, *route);
-  if (result.response.outcome == Outcome::ok) challenge_holders(state_, *rule, update.claims);
+  if (result.response.outcome == Outcome::ok) challenge_holders(*rule, update.claims, result);
   return result;
+}
+
+void CallService::challenge_holders(const rules::Rule& rule, const EndpointClaims& claims, PendingResponse& result) {
+  for (const LegSlot slot : list_challenged_legs(table_, rule, claims)) {
+    challenge_leg(state_, slot, feature_level_);
+    if (!std::exchange(result.waits_for_drain, true)) result.drain_endpoints = list_endpoints(rule);
+  }
 }
 
 PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCall& request, Route route,
@@ -407,9 +414,9 @@ void CallService::store_playback_report(proto::PlaybackReport report) {
 
 void CallService::confirm_leg(const dataplane::SourceConfirmed& report) {
   const rules::Rule* rule = table_.find_rule(report.slot);
-  if (rule == nullptr || rule->get_leg(report.slot).ssrc != report.ssrc || !rule->get_leg(report.slot).is_unconfirmed) {
-    return;
-  }
+  if (rule == nullptr) return;
+  const rules::Leg& leg = rule->get_leg(report.slot);
+  if (leg.ssrc != report.ssrc || !leg.is_unconfirmed || leg.challenge_number != report.challenge_number) return;
   state_.execute_command([&](proto::Command& command) { command.set_confirm_leg(to_underlying(report.slot)); });
 }
 

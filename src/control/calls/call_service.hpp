@@ -86,6 +86,8 @@ class CallService {
   PendingResponse update_rule(const rules::Rule& rule, const UpdateCall& request, Route route,
                               const proto::UndoRecord* undo = nullptr);
   // Does nothing if the leg's call has changed since it was detached.
+  // Makes `result` wait for the last packets of the legs that hold the endpoints for which `rule` waits.
+  void challenge_holders(const rules::Rule& rule, const EndpointClaims& claims, PendingResponse& result);
   void reattach_leg(const proto::UndoRecord::DetachedLeg& detached);
 
   // For a teardown without a fingerprint. `rule` is that of call `id`, if it exists.

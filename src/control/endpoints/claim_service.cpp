@@ -64,6 +64,7 @@ ClaimService::ClaimService(const Config& config, ReplicatedTable& state, Respons
       node_(*this, {config.replication.group, config.secret, get_claim_timeout(config)}, epoch) {}
 
 void ClaimService::apply_config(FeatureLevel feature_level) {
+  feature_level_ = feature_level;
   // The level never falls, but an assignment may state it later than the table does.
   is_enabled_ = feature_level >= FeatureLevel::release_0_3 || !get_table().get_claims().get_fleet().members().empty();
   if (is_enabled_) node_.get_membership().apply_configuration({config_.group_prefixes, config_.group_addresses});
@@ -133,6 +134,8 @@ std::vector<GroupStatus> ClaimService::list_group_states() const {
 void ClaimService::execute_command(absl::FunctionRef<void(proto::Command&)> fill_command) {
   state_.execute_command(fill_command);
 }
+
+void ClaimService::challenge_leg(const rules::Leg& leg) { control::challenge_leg(state_, leg.slot, feature_level_); }
 
 void ClaimService::check_silence(const rules::Leg& leg, Endpoint endpoint) {
   effects_.send_to_dataplane(dataplane::CheckHolder{leg.slot, {leg.slot, leg.ssrc, endpoint}});

@@ -52,6 +52,7 @@ class ClaimService final : private fleet::Host {
   bool has_drain_interval_ended(std::uint64_t number) const override {
     return responses_.has_drain_interval_ended(number);
   }
+  void challenge_leg(const rules::Leg& leg) override;
   void check_silence(const rules::Leg& leg, Endpoint endpoint) override;
   void report_detached_call(const rules::Rule& rule) override;
   void send_datagram(Ipv4Address destination, std::string payload) override;
@@ -61,6 +62,7 @@ class ClaimService final : private fleet::Host {
   ResponseQueue& responses_;
   Effects& effects_;
   bool is_enabled_ = false;
+  FeatureLevel feature_level_{};
   absl::btree_set<RequestId> waiting_requests_;
   fleet::Node node_;
 };

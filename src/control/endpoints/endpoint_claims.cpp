@@ -94,16 +94,23 @@ bool apply_waiting_setup(const rules::RuleTable& table, const rules::CallDescrip
   return true;
 }
 
-void challenge_holders(ReplicatedTable& state, const rules::Rule& rule, const EndpointClaims& claims) {
-  const rules::RuleTable& table = state.get_table();
+std::vector<LegSlot> list_challenged_legs(const rules::RuleTable& table, const rules::Rule& rule, const EndpointClaims& claims) {
+  std::vector<LegSlot> slots;
   for (std::size_t index = 0; const rules::Leg& leg : rule.legs) {
     if (claims[index++] != EndpointClaim::wait || !leg.is_detached) continue;
     for (const LegSlot slot : list_displaced_legs(table, leg.slot, leg, leg.remote)) {
       const rules::Leg& holder = get_leg(table, slot);
-      if (holder.direction != proto::SENDRECV || holder.remote != leg.remote) continue;
-      state.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(slot)); });
+      if (holder.direction == proto::SENDRECV && holder.remote == leg.remote) slots.push_back(slot);
     }
   }
+  return slots;
+}
+
+void challenge_leg(ReplicatedTable& state, LegSlot slot, FeatureLevel feature_level) {
+  state.execute_command([&](proto::Command& command) {
+    feature_level >= FeatureLevel::release_0_3_1 ? command.set_challenge_leg(to_underlying(slot))
+                                                 : command.set_mark_unconfirmed(to_underlying(slot));
+  });
 }
 
 void report_detached_call(ReplicatedTable& state, const rules::Rule& rule) {

@@ -31,8 +31,11 @@ EndpointClaims list_restoring_claims(const rules::Rule& rule, const rules::CallD
 // Returns false if a holder only receives. It could not confirm itself, so its audio might reach the new call.
 bool apply_waiting_setup(const rules::RuleTable& table, const rules::CallDescription& call, proto::PutRule& state);
 
-// Makes the legs that hold the endpoints for which `rule` waits confirm themselves with their next packet.
-void challenge_holders(ReplicatedTable& state, const rules::Rule& rule, const EndpointClaims& claims);
+// Returns the legs that hold the endpoints for which `rule` waits, and that can confirm themselves.
+std::vector<LegSlot> list_challenged_legs(const rules::RuleTable& table, const rules::Rule& rule, const EndpointClaims& claims);
+
+// Mutes the leg in `slot` until its SBC sends a packet that cannot be among the last ones of an ended call.
+void challenge_leg(ReplicatedTable& state, LegSlot slot, FeatureLevel feature_level);
 
 void report_detached_call(ReplicatedTable& state, const rules::Rule& rule);
 

@@ -197,6 +197,7 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
         .engine = rule.pin.engine,
         .idle_timeout_s = static_cast<std::uint32_t>(idle_timeout.count()),
         .awaits_source = leg.is_unconfirmed,
+        .challenge_number = leg.challenge_number,
         .peer = find_peer_leg(rule, leg_index),
         .is_opaque = leg.is_opaque,
         .filter = create_packet_filter(rule, leg_index),
