@@ -157,6 +157,8 @@ struct CheckPaths {
 // passes this event to the workers as a command, and not to the control thread.
 struct SbcProbed {
   Ipv4Address address{};
+  // When that worker last had any packet from there.
+  TimePoint heard_time;
 };
 
 // Sends one health probe to every engine.
@@ -252,8 +254,8 @@ struct ProbeReply {
 };
 
 // Reported by the active at least once per kIdleReportInterval for each leg whose SBC side has sent nothing for
-// idle_timeout_s. Becoming active, and a SetLeg that changes `remote` or idle_timeout_s, restart the timer. So does an
-// outage of the SBC, up to the hold timeout.
+// idle_timeout_s, while that SBC was reachable. Becoming active, and a SetLeg that changes `remote` or idle_timeout_s,
+// restart the timer. So does a gap in the evidence that the SBC is reachable, up to the hold timeout.
 struct LegIdle {
   LegSlot slot{};
   Ssrc ssrc{};
@@ -262,6 +264,8 @@ struct LegIdle {
   TimePoint check_time;
   // Whether this relay has ever had RTP from the leg's SBC, or any relay from the engine for that leg.
   bool has_received = false;
+  // An outage may be the cause of the silence. Such a report is made only until the leg has awaits_source.
+  bool is_sbc_unreachable = false;
 };
 inline constexpr Duration kIdleReportInterval = 2s;
 

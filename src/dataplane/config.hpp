@@ -60,7 +60,7 @@ struct DataplaneConfig {
   // The media link counts as down when no ARP request or probe has been answered for this long.
   Duration media_link_timeout = 120ms;
 
-  // While its SBC is unreachable, a leg is idle only after this long.
+  // Without evidence that its SBC is reachable, a leg is idle only after this long.
   Duration hold_timeout = 3600s;
 
   Ipv4Address get_next_hop_address(Ipv4Address destination) const {

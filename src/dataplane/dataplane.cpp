@@ -123,8 +123,7 @@ void Dataplane::submit_command(const Command& command) {
   const auto route_command = [&]<typename Body>(const Body& body) {
     if constexpr (requires { body.slot; }) {
       links[get_steering_bucket(body.slot) % links.size()].submit_command(command);
-    } else if constexpr (std::is_same_v<Body, ControlDatagram> || std::is_same_v<Body, CheckPaths> ||
-                         std::is_same_v<Body, SbcProbed>) {
+    } else if constexpr (std::is_same_v<Body, ControlDatagram> || std::is_same_v<Body, CheckPaths>) {
       links[0].submit_command(command);
     } else if constexpr (std::is_same_v<Body, SendProbes>) {
       state_->shared.probe_sequence_number = body.sequence_number;

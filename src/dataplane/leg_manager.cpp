@@ -30,7 +30,7 @@ void LegManager::set_leg(const SetLeg& command) {
   const bool maps_payload_types = peer && !peer->payload_types.is_empty();
   if (maps_payload_types) payload_type_maps_.emplace(command.slot, peer->payload_types);
   if (!has_same_remote || command.idle_timeout_s != leg.idle_timeout_s) leg.activity_time = context_.now;
-  sbcs_.replace_address(leg.inbound.remote_address, remote.address);
+  sbcs_.replace_address(leg.inbound.remote_address, remote.address, command.idle_timeout_s * 1s);
   leg.idle_timeout_s = command.idle_timeout_s;
   leg.inbound = {.pin_token = command.pin_token,
                  .remote_address = remote.address,
@@ -123,7 +123,7 @@ void LegManager::clear_leg(LegSlot slot) {
   blocker_.remove_leg(slot);
   sources_.remove_leg(slot);
   if (leg->inbound.maps_payload_types) payload_type_maps_.erase(slot);
-  sbcs_.replace_address(leg->inbound.remote_address, {});
+  sbcs_.replace_address(leg->inbound.remote_address, {}, leg->idle_timeout_s * 1s);
   table_.remove_leg(*leg);
 }
 
@@ -281,20 +281,28 @@ void LegManager::sweep_leg(Leg& leg) {
 
   leg.has_new_quality |=
       table_.get_meter(leg).sample_reception(leg.inbound.statistics, leg.inbound.clock_rate, context_.get_group_time());
+  // The packet may date from the previous sweep.
+  if (leg.inbound.has_received) sbcs_.record_packet(leg.inbound.remote_address, context_.now - kSweepPeriod);
   leg.record_activity(context_.now);
+  report_idle_leg(leg);
+}
+
+void LegManager::report_idle_leg(const Leg& leg) {
   TimePoint silence_start_time = std::max(leg.activity_time, reception_start_time_);
   if (is_behind_gateway(leg)) silence_start_time = std::max(silence_start_time, gateway_outage_time_);
   const std::chrono::seconds idle_timeout{leg.idle_timeout_s};
-  TimePoint expiry_time = silence_start_time + idle_timeout;
-  if (context_.now < expiry_time) return;
-  const TimePoint outage_time = sbcs_.get_outage_time(leg.inbound.remote_address);
-  expiry_time =
-      std::max(expiry_time, std::min(outage_time + idle_timeout, silence_start_time + context_.config.hold_timeout));
-  if (context_.now >= expiry_time && context_.has_bulk_event_space()) {
-    // Unlike the statistics, a mapping survives a takeover.
-    const bool has_received = leg.inbound.statistics.packet_count > 0 || leg.stream.has_mapping();
-    context_.emit_event(LegIdle{*leg.slot, leg.outbound.ssrc, expiry_time, context_.now, has_received});
+  LegIdle report{*leg.slot, leg.outbound.ssrc, silence_start_time + idle_timeout, context_.now};
+  if (context_.now < report.expiry_time || !context_.has_bulk_event_space()) return;
+  if (const Ipv4Address address = leg.inbound.remote_address; address != Ipv4Address{}) {
+    const TimePoint max_expiry_time = std::max(report.expiry_time, silence_start_time + context_.config.hold_timeout);
+    const TimePoint expiry_time = sbcs_.confirm_reachability(address, report.expiry_time, idle_timeout).value_or(max_expiry_time);
+    report.is_sbc_unreachable = context_.now < std::min(expiry_time, max_expiry_time);
+    if (report.is_sbc_unreachable && (leg.inbound.awaits_source || !sbcs_.is_unreachable(address))) return;
+    if (!report.is_sbc_unreachable) report.expiry_time = std::min(expiry_time, max_expiry_time);
   }
+  // Unlike the statistics, a mapping survives a takeover.
+  report.has_received = leg.inbound.statistics.packet_count > 0 || leg.stream.has_mapping();
+  context_.emit_event(report);
 }
 
 bool LegManager::is_behind_gateway(const Leg& leg) const {

@@ -61,6 +61,8 @@ class LegManager {
   void apply_media_outages();
 
  private:
+  static constexpr Duration kSweepPeriod = kIdleReportInterval / 2;
+
   Leg* find_leg(LegSlot slot) const { return table_.contains(slot) ? table_.find_leg(slot) : nullptr; }
   Epoch get_active_epoch() const { return context_.role.is_active ? context_.role.epoch : Epoch{}; }
   bool is_behind_gateway(const Leg& leg) const;
@@ -69,6 +71,7 @@ class LegManager {
   void release_next_hops(const Leg& leg);
   void release_held_frames(Leg& leg);
   void sweep_leg(Leg& leg);
+  void report_idle_leg(const Leg& leg);
   // Returns the start of the outage that the engine of `leg` has reported in this epoch, if any.
   std::optional<TimePoint> find_media_end_time(const Leg& leg) const;
   void apply_media_outage(Leg& leg);
@@ -91,7 +94,7 @@ class LegManager {
   // An entry is obsolete unless its time is the leg's release_time.
   using Release = std::pair<continuity::StreamTime, LegSlot>;
   std::priority_queue<Release, std::vector<Release>, std::greater<>> releases_;
-  LegSweep sweep_{kIdleReportInterval / 2, context_.now};
+  LegSweep sweep_{kSweepPeriod, context_.now};
   // One byte per slot, which identifies the second of its latest OrphanPacket.
   MemoryRegion orphan_report_seconds_{context_.config.endpoint_space.get_slot_count()};
   std::uint32_t media_outage_count_ = 0;

@@ -114,6 +114,13 @@ void NeighborTable::refresh_neighbors() {
   });
 }
 
+void NeighborTable::advance_refresh(Ipv4Address address) {
+  const auto found = indexes_.find(address);
+  if (found == indexes_.end()) return;
+  Neighbor& neighbor = get_neighbor(found->second);
+  if (neighbor.request_interval == Duration::zero()) neighbor.next_request_time = context_.now;
+}
+
 void NeighborTable::send_request(const Neighbor& neighbor, const MacAddress& destination) {
   get_recent_request(context_, neighbor.address) = {neighbor.address, get_time_ms(context_.now)};
   const packet::ArpMessage request{

@@ -77,6 +77,8 @@ class NeighborTable {
   void report_delay(Ipv4Address address, Duration delay);
   // Sends the requests that are due, for a bounded number of entries.
   void refresh_neighbors();
+  // Makes the request to the on-link `address` due now, unless an earlier one is still unanswered.
+  void advance_refresh(Ipv4Address address);
   void send_request(const Neighbor& neighbor, const MacAddress& destination);
 
   // Visits up to `max_count` entries in rotation, starting after `cursor`.

@@ -7,10 +7,10 @@
 namespace pomona::dataplane {
 namespace {
 
-// Three probes fit into kSbcTimeout.
-constexpr Duration kProbeInterval = 4s;
 constexpr Duration kRoundInterval = 50ms;
-constexpr std::size_t kMaxProbesPerRound = 128;
+// Spreads the probes of addresses that appear together. A round sends more if there are too many addresses for this.
+constexpr std::size_t kProbesPerRound = 128;
+constexpr Duration kAwaitedProbeInterval = 1s;
 
 // An address is major if it has this fraction of the legs.
 constexpr int kMaxMajorSbcCount = 32;
@@ -27,10 +27,18 @@ SbcMonitor::SbcMonitor(WorkerContext& context, Transmitter& transmitter, Neighbo
                        PathChecker& path_checker)
     : context_(context), transmitter_(transmitter), neighbors_(neighbors), path_checker_(path_checker) {}
 
-void SbcMonitor::replace_address(Ipv4Address previous, Ipv4Address address) {
-  if (previous == address) return;
+void SbcMonitor::replace_address(Ipv4Address previous, Ipv4Address address, Duration idle_timeout) {
+  // An outage that explains an idle leg must exceed it.
+  const Duration timeout = std::min(idle_timeout * 3 / 4, kSbcTimeout);
+  if (previous == address && timeout == kSbcTimeout) return;
+  if (address != Ipv4Address{}) {
+    Sbc& sbc = sbcs_[address];
+    if (sbc.leg_count++ == 0) sbc.first_leg_time = context_.now;
+    sbc.timeout = std::min(sbc.timeout, timeout);
+    sbc.next_probe_time = std::min(sbc.next_probe_time, context_.now + sbc.get_probe_interval());
+    min_probe_interval_ = std::min(min_probe_interval_, sbc.get_probe_interval());
+  }
   if (previous != Ipv4Address{}) --sbcs_.at(previous).leg_count;
-  if (address != Ipv4Address{}) ++sbcs_[address].leg_count;
   leg_count_ += (address != Ipv4Address{} ? 1 : 0) - (previous != Ipv4Address{} ? 1 : 0);
 }
 
@@ -46,7 +54,7 @@ void SbcMonitor::run_round() {
     const Sbc& sbc = entry.second;
     return sbc.leg_count == 0 &&
            context_.now - kSbcTimeout >
-               std::max(sbc.next_probe_time, sbc.reply_time.value_or(TimePoint{}) + kProbeInterval);
+               std::max(sbc.next_probe_time, sbc.reply_time.value_or(TimePoint{}) + sbc.get_probe_interval());
   });
   const auto is_major = [&](const Sbc& sbc) {
     return sbc.leg_count > 0 && std::cmp_greater_equal(sbc.leg_count * kMaxMajorSbcCount, leg_count_);
@@ -55,19 +63,31 @@ void SbcMonitor::run_round() {
     const auto sbc = sbcs_.find(entry.first);
     return sbc == sbcs_.end() || !is_major(sbc->second);
   });
-  std::size_t probe_count = 0;
+  auto probe_budget = std::max<std::size_t>(kProbesPerRound, std::ssize(sbcs_) * 2 * kRoundInterval / min_probe_interval_);
   for (auto& [address, sbc] : sbcs_) {
     if (is_major(sbc) && sbc.has_answered_echo) {
       major_sbcs_.try_emplace(address);
-    } else if (sbc.leg_count > 0 && context_.now >= sbc.next_probe_time && (is_routed(address) || is_major(sbc)) &&
-               probe_count < kMaxProbesPerRound && send_probe(address)) {
-      ++probe_count;
-      sbc.next_probe_time = context_.now + kProbeInterval;
-      const bool has_answered = sbc.reply_time > context_.now - 2 * kProbeInterval;
-      if (is_routed(address) && !has_answered && context_.has_bulk_event_space())
-        context_.queue_event(SbcProbed{address});
+    } else if (sbc.leg_count > 0 && probe_budget > 0 && probe_sbc(address, sbc, is_major(sbc))) {
+      --probe_budget;
     }
   }
+}
+
+bool SbcMonitor::probe_sbc(Ipv4Address address, Sbc& sbc, bool is_major) {
+  const bool is_awaited = sbc.is_reply_awaited && context_.now >= sbc.probe_time + kAwaitedProbeInterval;
+  if (context_.now < sbc.next_probe_time && !is_awaited) return false;
+  const bool uses_echo = is_routed(address) || is_major;
+  const bool uses_arp = !is_routed(address) && (is_awaited || sbc.timeout < kSbcTimeout);
+  if (uses_arp) neighbors_.advance_refresh(address);
+  if (!(uses_echo ? send_probe(address) : uses_arp)) return false;
+  sbc.is_reply_awaited = false;
+  sbc.probe_time = context_.now;
+  sbc.next_probe_time = context_.now + sbc.get_probe_interval();
+  const bool has_answered = sbc.reply_time > context_.now - 2 * sbc.get_probe_interval();
+  if (is_routed(address) && !has_answered && context_.has_bulk_event_space()) {
+    context_.queue_event(SbcProbed{address, sbc.heard_time});
+  }
+  return true;
 }
 
 void SbcMonitor::probe_major_sbcs() {
@@ -120,9 +140,16 @@ bool SbcMonitor::handle_echo_reply(const packet::Ipv4Packet& packet, TimePoint m
 void SbcMonitor::record_reply(Ipv4Address address) {
   const auto entry = sbcs_.find(address);
   if (entry == sbcs_.end()) return;
+  entry->second.reply_time = context_.now;
+  record_packet(address, context_.now);
+}
+
+void SbcMonitor::record_packet(Ipv4Address address, TimePoint time) {
+  const auto entry = sbcs_.find(address);
+  if (entry == sbcs_.end() || time <= entry->second.heard_time) return;
   Sbc& sbc = entry->second;
-  if (sbc.is_unreachable(context_.now)) sbc.outage_end_time = context_.now;
-  sbc.reply_time = context_.now;
+  if (sbc.is_unreachable(time)) sbc.outage_end_time = time;
+  sbc.heard_time = time;
 }
 
 void SbcMonitor::record_echo_reply(Ipv4Address address) {
@@ -133,13 +160,17 @@ void SbcMonitor::record_echo_reply(Ipv4Address address) {
   Sbc& sbc = entry->second;
   sbc.has_answered_echo = true;
   // Every worker learns of every reply, so the earliest worker's probe usually serves the others.
-  sbc.next_probe_time = context_.now + kProbeInterval + kRoundInterval * static_cast<int>(context_.worker_index);
+  const Duration interval = sbc.get_probe_interval();
+  sbc.next_probe_time = context_.now + interval + interval / 80 * static_cast<int>(context_.worker_index);
 }
 
-TimePoint SbcMonitor::get_outage_time(Ipv4Address address) const {
-  const auto entry = sbcs_.find(address);
-  if (entry == sbcs_.end()) return TimePoint::min();
-  return entry->second.is_unreachable(context_.now) ? context_.now : entry->second.outage_end_time;
+std::optional<TimePoint> SbcMonitor::confirm_reachability(Ipv4Address address, TimePoint min_time, Duration duration) {
+  Sbc& sbc = sbcs_.at(address);
+  if (sbc.is_unreachable(context_.now)) return std::nullopt;
+  const TimePoint time = std::max(min_time, sbc.outage_end_time + duration);
+  if (sbc.heard_time >= time) return time;
+  sbc.is_reply_awaited |= context_.now >= time;
+  return std::nullopt;
 }
 
 }  // namespace pomona::dataplane

@@ -39,7 +39,10 @@ class Worker {
   void apply_command(const SetMapping& command) { legs_.set_mapping(command); }
   void apply_command(const CheckHolder& command) { legs_.check_holder(command); }
   void apply_command(const CheckPaths& command) { path_checker_.start_checks(command); }
-  void apply_command(const SbcProbed& command) { path_checker_.record_echo_request(command.address); }
+  void apply_command(const SbcProbed& command) {
+    if (context_.is_first_worker()) path_checker_.record_echo_request(command.address);
+    sbcs_.record_packet(command.address, command.heard_time);
+  }
   void apply_command(const SetEngine& command);
   void apply_command(const SetDrainedEngines& command);
   void apply_command(const ExpectRepin& command);

@@ -5,9 +5,6 @@
 namespace pomona::failover {
 namespace {
 
-// For a lossy control network, which delays setups, and for any silent SBC, however few legs it has. Either causes a
-// handover within 170 ms.
-constexpr double kImpairmentFactor = 0.75;
 // Even without calls behind it, because their setups may come from there.
 constexpr double kSilentGatewayFactor = 0.25;
 constexpr double kAdequacyTolerance = 0.02;

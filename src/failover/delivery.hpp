@@ -10,6 +10,10 @@
 
 namespace pomona::failover {
 
+// For a lossy control network, which delays setups, and for any silent SBC, however few legs it has. Either causes a
+// handover within 170 ms.
+inline constexpr double kImpairmentFactor = 0.75;
+
 // Of the relay itself. Ordered: a greater value is healthier.
 enum class Health : std::uint8_t {
   stalled,   // a worker or the control thread makes no progress

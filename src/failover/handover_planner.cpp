@@ -60,8 +60,10 @@ double compute_advantage(const GroupState& state, const RelayState& standby) {
   const Delivery& other = standby.delivery;
   double own_score = compute_own_score(state);
   // An SBC that has answered the active, and never the standby, may be unreachable from there.
-  double other_score =
-      other.confirmed_score * std::min(1 + other.probed_leg_fraction - state.delivery.probed_leg_fraction, 1.0);
+  const double unprobed_fraction = std::max(state.delivery.probed_leg_fraction - other.probed_leg_fraction, 0.0);
+  double other_score = other.confirmed_score * (1 - unprobed_fraction);
+  // It may be the SBC that is silent for the active.
+  if (unprobed_fraction > kScoreMargin && state.media.silent_leg_fraction > 0) other_score *= kImpairmentFactor;
   if (lacks_engines_of(state, standby)) {
     own_score *= kEngineShortageFactor * state.media.responsive_engine_count / other.confirmed_engine_count;
   }

@@ -195,5 +195,13 @@ TEST_F(EndpointReuseTest, TeardownOfASlowSbcDoesNotDelayReaping) {
   EXPECT_THAT(list_calls(), testing::IsEmpty());
 }
 
+TEST_F(EndpointReuseTest, IdleCallOfAnUnreachableSbcIsMutedInsteadOfReaped) {
+  create_call(describe_call("a", 1000), 0);
+  advance_time(Config{}.idle_timeout);
+  get_active().events.emplace_back(dataplane::LegIdle{get_leg("a").slot, get_leg("a").ssrc, now, now, true, true});
+  advance_time(20ms);
+  EXPECT_TRUE(get_leg("a").awaits_source);
+}
+
 }  // namespace
 }  // namespace pomona::control

@@ -277,5 +277,16 @@ TEST_F(FleetTest, CallsGoOnWhileTheirHomeIsDown) {
   environment.checker.check_running_gaps();
 }
 
+TEST_F(FleetTest, LegThatWaitsForItsClaimIsNotReaped) {
+  const proto::Call call = create_call(1, get_endpoint(2));
+  scheduler.advance_time(200ms);
+  environment.checker.set_permits_outages(true);
+  stop_group(2);
+  faults.cut_power(environment.topology.list_voter_hosts(1), 20ms);
+  scheduler.advance_time(control::Config{}.idle_timeout + 5s);
+  ASSERT_EQ(execute_request(1, control::GetCall{call.id()}).outcome, Outcome::ok);
+  EXPECT_TRUE(get_leg(1, call).is_claim_pending);
+}
+
 }  // namespace
 }  // namespace pomona::simulation

@@ -1,7 +1,8 @@
 #include "dataplane/sbc_monitor.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+
+#include <set>
 
 #include "tests/dataplane/relay_harness.hpp"
 
@@ -57,7 +58,10 @@ class SbcMonitorTest : public testing::Test, protected RelayHarness {
     }
   }
 
-  bool is_idle() const { return !get_events<LegIdle>().empty(); }
+  bool has_idle_report(bool is_sbc_unreachable) const {
+    return std::ranges::count(get_events<LegIdle>(), is_sbc_unreachable, &LegIdle::is_sbc_unreachable) > 0;
+  }
+  bool is_idle() const { return has_idle_report(false); }
 
   // Returns how long a CheckPaths for the leg's SBC takes.
   Duration measure_path_check(bool is_reachable, Duration round_trip_time = {}) {
@@ -109,13 +113,67 @@ TEST_P(SbcOutageTest, LegOfAnSbcThatNeverReturnsIsIdleAfterTheHoldTimeout) {
   EXPECT_TRUE(is_idle());
 }
 
-// Its outage is identical to calls whose teardowns were lost.
-TEST_P(SbcOutageTest, LegOfAnSbcThatHasNeverAnsweredIsIdleAfterItsTimeout) {
+TEST_P(SbcOutageTest, LegOfAnSbcThatHasNeverAnsweredIsIdleOnlyAfterTheHoldTimeout) {
   submit_command(ClearLeg{leg.slot});
   leg.remote.address = GetParam() + 1;
   submit_command(leg);
   run_sbc(kIdleTimeout + kIdleReportInterval, false);
+  EXPECT_TRUE(has_idle_report(/*is_sbc_unreachable=*/true));
+  leg.awaits_source = true;
+  submit_command(leg);
+  events.clear();
+  run_sbc(kHoldTimeout - kIdleTimeout - 2 * kIdleReportInterval, false);
+  EXPECT_THAT(get_events<LegIdle>(), IsEmpty());
+  run_sbc(2 * kIdleReportInterval, false);
   EXPECT_TRUE(is_idle());
+}
+
+TEST_P(SbcOutageTest, OutageThatBeginsJustBeforeTheIdleTimeoutPostponesIt) {
+  run_sbc(kIdleTimeout - 2s, true);
+  run_sbc(kIdleTimeout, false);
+  EXPECT_FALSE(is_idle());
+}
+
+TEST_P(SbcOutageTest, ShortIdleTimeoutOutlastsAnOutage) {
+  for (const std::uint32_t timeout_s : {5, 1}) {
+    answers_echo = GetParam() == kRoutedAddress;
+    leg.idle_timeout_s = timeout_s;
+    submit_command(leg);
+    run_sbc(500ms, true);
+    events.clear();
+    run_sbc(timeout_s * 1s + 1s, false);
+    run_sbc(timeout_s * 1s - 100ms, true);
+    EXPECT_FALSE(is_idle()) << timeout_s;
+    run_sbc(5s + kIdleReportInterval, true);
+    EXPECT_TRUE(is_idle()) << timeout_s;
+  }
+}
+
+TEST_F(SbcMonitorTest, MediaOfAnotherWorkersLegShowsThatAnSbcWithoutIcmpIsReachable) {
+  answers_echo = false;
+  SetLeg other_leg = make_leg(2);
+  other_leg.remote.address = kRoutedAddress;
+  ASSERT_NE(get_steering_bucket(leg.slot) % 2, get_steering_bucket(other_leg.slot) % 2);
+  submit_command(leg);
+  submit_command(other_leg);
+  for (std::uint16_t index = 0; index * 1s < kIdleTimeout + 8s; ++index) {
+    receive_frame(make_remote_frame(other_leg, make_rtp(index)));
+    run_sbc(1s, true);
+  }
+  EXPECT_TRUE(is_idle());
+}
+
+TEST_F(SbcMonitorTest, EachOfManyAddressesIsProbedWithinTheTimeout) {
+  constexpr std::uint32_t kAddressCount = 24'000;
+  for (std::uint32_t index = 0; index < kAddressCount; ++index) {
+    leg = make_leg(index);
+    leg.remote.address = leg.remote_rtcp.address = kRoutedAddress + index;
+    dataplane.submit_command(leg);
+  }
+  advance_time(kSbcTimeout / 2);
+  std::set<Ipv4Address> addresses;
+  for (const SentEcho& probe : sent.echoes) addresses.insert(probe.header.destination);
+  EXPECT_EQ(addresses.size(), kAddressCount);
 }
 
 TEST_P(SbcOutageTest, StandbyKnowsAfterItsTakeoverThatTheSbcHasAnswered) {
@@ -185,14 +243,6 @@ TEST_F(SbcMonitorTest, ReportsTheRoundTripOfAnEchoOnTheLink) {
   EXPECT_NEAR(get_events<NextHopDelay>().at(0).round_trip_time / 1.0ms, 500, 10);
 }
 
-TEST_F(SbcMonitorTest, KnownIssueShortIdleTimeoutExpiresBeforeAnOutageIsNoticed) {
-  leg.idle_timeout_s = 5;
-  submit_command(leg);
-  run_sbc(1s, true);
-  run_sbc(10s, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_idle()), "is_idle");
-}
-
 TEST_F(SbcMonitorTest, ReportsTheRoundTripToAnSbcBeyondTheGateway) {
   submit_command(leg);
   run_sbc(1s, true, 200ms);
@@ -212,8 +262,8 @@ TEST_F(SbcMonitorTest, IgnoresAReplyThatAnswersNoProbe) {
     receive_frame(frame);
   }
   EXPECT_THAT(get_events<NextHopDelay>(), IsEmpty());
-  run_sbc(kIdleTimeout + kIdleReportInterval, false);
-  EXPECT_TRUE(is_idle());
+  run_sbc(kSbcTimeout, false);
+  EXPECT_EQ(dataplane.get_media_paths().probed_leg_count, 0);
 }
 
 TEST_F(SbcMonitorTest, OneProbeServesAllWorkersAndProbesEndWithTheLastLeg) {

@@ -453,12 +453,24 @@ void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint no
       report.check_time < report.expiry_time - config_.idle_timeout + config_.get_answer_timeout()) {
     return;
   }
+  const auto is_unreachable = [&](const rules::Leg& leg) { return idle_legs_.at({leg.slot, leg.ssrc}).is_sbc_unreachable; };
+  if (std::ranges::any_of(rule->legs, is_unreachable)) return mute_idle_call(*rule);
   state_.get_transaction().events.push_back({{.type = Event::Type::call_reaped,
                                               .subject = std::string(rule->get_id()),
                                               .cause = "idle_timeout",
                                               .call_count = 1}});
   state_.add_tombstone(rules::compute_tombstone_key(rule->get_id()));
   state_.erase_rule(*rule, proto::END_CAUSE_IDLE_TIMEOUT);
+}
+
+void CallService::mute_idle_call(const rules::Rule& rule) {
+  std::vector<LegSlot> slots;
+  for (const rules::Leg& leg : rule.legs) {
+    if (leg.direction == proto::SENDRECV && leg.holds_endpoint() && !leg.is_unconfirmed) slots.push_back(leg.slot);
+  }
+  for (const LegSlot slot : slots) {
+    state_.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(to_underlying(slot)); });
+  }
 }
 
 std::optional<Response> CallService::check_endpoints(const rules::CallDescription& call,

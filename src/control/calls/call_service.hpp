@@ -88,6 +88,8 @@ class CallService {
   // Does nothing if the leg's call has changed since it was detached.
   // Makes `result` wait for the last packets of the legs that hold the endpoints for which `rule` waits.
   void challenge_holders(const rules::Rule& rule, const EndpointClaims& claims, PendingResponse& result);
+  // For a call that may have ended, and may be cut off from its SBC. Each leg resumes with its next packet.
+  void mute_idle_call(const rules::Rule& rule);
   void reattach_leg(const proto::UndoRecord::DetachedLeg& detached);
 
   // For a teardown without a fingerprint. `rule` is that of call `id`, if it exists.
