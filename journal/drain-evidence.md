@@ -20,13 +20,15 @@ These were decided by argument, and by the tests that are named.
 | What ends a drain | A longer constant | Every teardown pays for the worst stall, and a longer stall still wins |
 | | The timer, read anew as samples arrive | The first sample of a stall arrives after the old timer has expired |
 | | **The timer and a later probe** | No cost while the round trip is below 50 ms, because an address with many legs already gets a probe every 50 ms |
-| An SBC without ICMP | Wait for the timeout | Each of its teardowns takes 2 s |
+| An SBC without ICMP | Wait for the timeout | Each of its teardowns takes 1.5 s |
 | | The replies to the ordinary ARP requests | A reply does not name its request, and the gateway is asked every 200 ms. In a stall, the reply to an earlier request passes for a later one |
 | | Count the open ARP requests | One lost request shifts every later reply, for as long as requests continue |
-| | **An ARP probe with sender address 0, one at a time** | Its reply has target address 0, so it is unambiguous. A lost one costs that SBC's teardowns up to 2 s |
+| | **An ARP probe with sender address 0, one at a time** | Its reply has target address 0, so it is unambiguous. A lost one costs that SBC's teardowns up to 1.5 s |
 | A new SBC behind the gateway | Take it for one without ICMP until it answers | A call that is shorter than one round trip has the short drain |
-| | **Wait until 2 s after its first probe** | Only the teardowns of an address's first 2 s can be slower. The worker that sends that probe tells worker 0, which receives all replies |
-| The order of drains | One queue, as before | One dead SBC delays all teardowns by 2 s |
+| | **Wait until 1.5 s after its first probe** | Only the teardowns of an address's first 1.5 s can be slower. The worker that sends that probe tells worker 0, which receives all replies |
+| When a check gives up | 2 s after its own start, until the SBC has been silent for 35 s | Built first, and [blocked a proxy](bugs/dead-sbc-blocks-the-proxy.md) |
+| | **1.5 s after the first unanswered probe** | Both cover every stall up to their timeout, and neither covers all teardowns of a longer one |
+| The order of drains | One queue, as before | One dead SBC delays all teardowns by the timeout |
 | | A queue per address | Every poll visits hundreds of queues, and a response with two legs waits in two |
 | | **A second queue for what outlasts the interval** | Each poll looks at two fronts. Slow SBCs still delay each other |
 | Who checks | Only the active | A teardown that is repeated after a takeover is answered while the stall goes on. `NewActiveWaitsForThePathOfItsPredecessorsTeardown` |
@@ -36,5 +38,5 @@ These were decided by argument, and by the tests that are named.
 
 ## What remains
 
-- A stall of over 2 s, or a queue that holds one flow and lets the probe pass. The first looks like loss, and the second like an empty path.
+- A stall of over 1.5 s, or a queue that holds one flow and lets the probe pass. The first looks like loss, and the second like an empty path.
 - A delay beyond the gateway, if the SBC answers no ICMP echo. `drain_interval_ms` must cover it.

@@ -8,6 +8,6 @@
 
 **Fix.** A drain also waits for the reply to a probe that follows its last packet. [drain-evidence.md](../drain-evidence.md) has the options.
 
-**Cost.** A teardown for an SBC that has just become unreachable takes 2 s. An SBC with few legs gets one echo request per teardown from each relay, at most 20 per second. One without ICMP costs up to 10 ARP frames per second.
+**Cost.** A teardown for an SBC that has just become unreachable takes up to 1.5 s. An SBC with few legs gets one echo request per teardown from each relay, at most 20 per second. One without ICMP costs up to 10 ARP frames per second.
 
 **Tests.** `SbcOutageTest.PathCheck*`, `EndpointReuseTest.StalledPathDelaysOnlyTheResponsesForItsEndpoints` and `NewActiveWaitsForThePathOfItsPredecessorsTeardown`.

@@ -141,12 +141,12 @@ struct Barrier {
   bool is_urgent = true;
 };
 
-// A path that holds packets for longer looks like one that has lost them.
-inline constexpr Duration kPathCheckTimeout = 2s;
+// A path that holds packets for longer looks like one that has lost them. It is below the 2 s that a proxy waits.
+inline constexpr Duration kPathCheckTimeout = 1500ms;
 
 // Answered by PathChecked for each of `addresses`, once a probe that was sent after this command has been answered: by
 // that SBC, or by its next hop if it answers none. The timeout is kPathCheckTimeout, or 1.5 round trips if that is
-// more.
+// longer, and counts from the first unanswered probe.
 struct CheckPaths {
   // Increases with each command.
   std::uint64_t number = 0;

@@ -13,20 +13,16 @@ constexpr Duration kEchoInterval = 50ms;
 constexpr Duration kArpInterval = 100ms;
 constexpr Duration kArpDelay = 60ms;
 constexpr Duration kArpDelayWithEcho = 250ms;
-// A host that has answered before is waited for until it has ignored the requests for this long.
-constexpr Duration kMaxSilence = 35s;
 constexpr Duration kHostLifetime = 10min;
 // Bounds the memory that forged ARP replies take.
 constexpr std::size_t kMaxArpHostCount = 1 << 17;
 
 }  // namespace
 
-bool PathChecker::Probe::expects_reply(TimePoint now) const {
-  return !unanswered_time || now - *unanswered_time < (answered_time ? kMaxSilence : kPathCheckTimeout);
-}
-
 bool PathChecker::Probe::is_awaited(TimePoint start_time, TimePoint now) const {
-  return expects_reply(now) && now < start_time + std::max(kPathCheckTimeout, round_trip_time * 3 / 2);
+  // A wait is timed from the start of the silence. If each check waited anew, the setups of one dead SBC would block
+  // all of a proxy's workers.
+  return now < std::min(start_time, unanswered_time.value_or(start_time)) + std::max(kPathCheckTimeout, round_trip_time * 3 / 2);
 }
 
 void PathChecker::Probe::record_request(TimePoint now) {

@@ -34,8 +34,8 @@ class PathChecker {
     std::optional<TimePoint> unanswered_time;
     Duration round_trip_time{};
 
-    // Returns false once the host appears to ignore this kind.
-    bool expects_reply(TimePoint now) const;
+    // Returns false once the host appears to ignore this kind, or to be down.
+    bool expects_reply(TimePoint now) const { return is_awaited(now, now); }
     // Returns whether a check from `start_time` still waits for a reply.
     bool is_awaited(TimePoint start_time, TimePoint now) const;
     void record_request(TimePoint now);

@@ -196,9 +196,13 @@ TEST_P(SbcOutageTest, PathCheckIgnoresRepliesToRequestsFromBeforeIt) {
   EXPECT_THAT(measure_path_check(true, 235ms), testing::AllOf(testing::Ge(235ms), testing::Le(300ms)));
 }
 
-TEST_P(SbcOutageTest, PathCheckOfAnUnreachableSbcEndsAtItsTimeout) {
+TEST_P(SbcOutageTest, OnlyTheFirstPathCheckOfAnUnreachableSbcWaitsForTheTimeout) {
   run_sbc(3s, true);
   EXPECT_NEAR(measure_path_check(false) / 1.0ms, kPathCheckTimeout / 1ms, 10);
+  for (int count = 0; count < 8; ++count) {
+    run_sbc(300ms, false);
+    EXPECT_LT(measure_path_check(false), 100ms);
+  }
 }
 
 TEST_P(SbcOutageTest, PathCheckOutlastsARoundTripAboveItsTimeout) {
@@ -262,8 +266,10 @@ TEST_F(SbcMonitorTest, IgnoresAReplyThatAnswersNoProbe) {
     receive_frame(frame);
   }
   EXPECT_THAT(get_events<NextHopDelay>(), IsEmpty());
-  run_sbc(kSbcTimeout, false);
-  EXPECT_EQ(dataplane.get_media_paths().probed_leg_count, 0);
+  receive_frame(make_echo_reply(token, kBorder.address));
+  EXPECT_THAT(get_events<NextHopDelay>(), testing::Each(testing::Field(&NextHopDelay::address, kBorder.address)));
+  run_sbc(1s, false);
+  EXPECT_EQ(dataplane.get_media_paths().probed_leg_count, 0) << "the SBC counts as one that has answered";
 }
 
 TEST_F(SbcMonitorTest, OneProbeServesAllWorkersAndProbesEndWithTheLastLeg) {
