@@ -9,6 +9,16 @@ constexpr GroupTime kPingInterval = 100ms;
 
 GroupId get_group(const proto::FleetState::Member& member) { return static_cast<GroupId>(member.group()); }
 
+void record_former_members(const proto::FleetState& previous, const Members& members, proto::FleetState& fleet) {
+  for (const auto* list : {&previous.former_members(), &previous.members()}) {
+    for (const auto& member : *list) {
+      if (members.contains(get_group(member))) continue;
+      proto::FleetState::Member& former = *fleet.add_former_members() = member;
+      former.set_generation(member.generation() | 1);
+    }
+  }
+}
+
 }  // namespace
 
 void Membership::apply_configuration(Configuration configuration) {
@@ -23,6 +33,7 @@ void Membership::finish_synchronization() {
   proto::FleetState fleet = context_.claims.get_fleet();
   open_own_ranges(fleet);
   fleet.set_is_synchronized(true);
+  fleet.clear_was_alone();
   store_fleet(fleet);
 }
 
@@ -42,7 +53,12 @@ Result<> Membership::declare_gone(GroupId group) {
 
 bool Membership::handle_header(const proto::ClaimDatagram& datagram) {
   const auto sender = static_cast<GroupId>(datagram.sender_group());
-  if (sender == context_.settings.group || context_.claims.find_member(sender) == nullptr) return false;
+  if (sender == context_.settings.group) return false;
+  if (context_.claims.find_member(sender) == nullptr) {
+    // The reply has no digest, so it gets none in turn.
+    if (datagram.digest() != 0) notify_former_member(sender);
+    return false;
+  }
   // A group that returns then learns at once whether it was declared gone.
   if (is_silent(sender)) context_.outbox.get_writer().add_ping(sender);
   peers_[sender] = {.digest = datagram.digest()};
@@ -88,6 +104,9 @@ Members Membership::list_members() const {
     if (configuration_->addresses.contains(group) || !is_silent(group)) members[group] = member;
   }
   members[context_.settings.group].set_group(to_underlying(context_.settings.group));
+  for (const auto& member : context_.claims.get_fleet().former_members()) {
+    if (configuration_->addresses.contains(get_group(member))) members[get_group(member)] = member;
+  }
   for (const auto& [group, address] : configuration_->addresses) {
     members[group].set_group(to_underlying(group));
     members[group].set_address(to_underlying(address));
@@ -97,16 +116,21 @@ Members Membership::list_members() const {
 
 void Membership::store_members(const Members& members, bool voids_claims) {
   const proto::FleetState& previous = context_.claims.get_fleet();
+  const bool was_alone = previous.members_size() <= 1;
+  const bool has_had_calls = context_.table.get_slots().first_unused_slot > 0;
+  // Such a group is new to the fleet, and its prefixes may still have another home.
+  const bool closes_ranges = voids_claims || (was_alone && !has_had_calls);
   proto::FleetState fleet = build_fleet_state(context_.settings.group, members, configuration_->prefixes,
-                                              voids_claims ? proto::FleetState{} : previous);
+                                              closes_ranges ? proto::FleetState{} : previous);
+  record_former_members(previous, members, fleet);
   digest_ = compute_digest(fleet);
   const bool is_changed = voids_claims || digest_ != compute_digest(previous);
   const bool is_alone = std::ranges::count_if(fleet.members(), std::not_fn(rules::is_gone)) == 1;
   // Release 0.2.0 has served this table's calls, and no other group has had claims on its prefixes.
-  const bool is_upgraded =
-      !voids_claims && previous.members().empty() && context_.table.get_slots().first_unused_slot > 0;
+  const bool is_upgraded = !voids_claims && previous.members().empty() && has_had_calls;
   if (is_alone || is_upgraded) open_own_ranges(fleet);
   fleet.set_is_synchronized(is_alone || (previous.is_synchronized() && !is_changed));
+  fleet.set_was_alone(!fleet.is_synchronized() && (was_alone || previous.was_alone()));
   store_fleet(fleet);
   if (voids_claims && context_.claims.has_other_groups()) {
     context_.host.execute_command([](proto::Command& command) { command.set_void_claims(true); });
@@ -130,6 +154,21 @@ void Membership::store_members(const Members& members, bool voids_claims) {
 void Membership::store_fleet(const proto::FleetState& fleet) {
   if (fleet.SerializeAsString() == context_.claims.get_fleet().SerializeAsString()) return;
   context_.host.execute_command([&](proto::Command& command) { *command.mutable_set_fleet_state() = fleet; });
+}
+
+void Membership::notify_former_member(GroupId group) {
+  const auto& members = context_.claims.get_fleet().former_members();
+  const auto member = std::ranges::find(members, group, get_group);
+  if (member == members.end()) return;
+  proto::ClaimDatagram header;
+  header.set_sender_group(to_underlying(context_.settings.group));
+  header.add_generations(pack_generation(group, member->generation()));
+  DatagramWriter writer(context_.settings.secret);
+  writer.set_header(header);
+  writer.add_ping(group);
+  writer.send_datagrams([&](GroupId, std::string payload) {
+    context_.host.send_datagram(Ipv4Address{member->address()}, std::move(payload));
+  });
 }
 
 void Membership::merge_generations(const proto::ClaimDatagram& datagram) {

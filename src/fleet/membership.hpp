@@ -17,7 +17,7 @@ struct Configuration {
 //
 // A declaration makes a group's generation odd, and every datagram spreads the generations. A group that learns of
 // its own declaration voids its claims, and rejoins with the next generation. A group that has left the configuration
-// stays a member for as long as it answers, because it may still have calls.
+// stays a member for as long as it answers, because it may still have calls. It then counts as declared gone.
 class Membership {
  public:
   explicit Membership(Context& context) : context_(context) {}
@@ -52,6 +52,8 @@ class Membership {
   Members list_members() const;
   void store_members(const Members& members, bool voids_claims = false);
   void store_fleet(const proto::FleetState& fleet);
+  // Tells a group that has been removed, and runs again, that its claims have ended.
+  void notify_former_member(GroupId group);
   void merge_generations(const proto::ClaimDatagram& datagram);
 
   Context& context_;

@@ -56,8 +56,10 @@ void PendingLegs::start_claims() {
 void PendingLegs::claim_endpoints(LegSlot slot) {
   waiting_slots_.erase(slot);
   if (!context_.table.get_pending_legs().contains(slot)) return;
-  Demand demand{.kind = Demand::Kind::pending_leg};
-  demand.add_leg(context_.claims, context_.table.find_rule(slot)->get_leg(slot), 0, proto::CLAIM_MODE_YIELD,
+  const rules::Rule& rule = *context_.table.find_rule(slot);
+  // The holder may be the pending leg of a stale call, which has only been quicker.
+  Demand demand{.kind = Demand::Kind::pending_leg, .request_order = rule.get_request_order()};
+  demand.add_leg(context_.claims, rule.get_leg(slot), 0, proto::CLAIM_MODE_YIELD,
                  [&](Endpoint endpoint, GroupId) { return !context_.claims.find_own_number(endpoint); });
   const Verdict verdict = claimant_.acquire_endpoints(demand);
   if (verdict.is_waiting) {

@@ -16,7 +16,8 @@ std::optional<rules::Claim> read_register(const Context& context, Endpoint endpo
 void handle_claim(Context& context, GroupId sender, const Message& request) {
   const Endpoint endpoint = get_endpoint(request);
   const std::optional<rules::ClaimTable::Home> home = context.claims.find_home(endpoint.address);
-  if (!home || home->group != context.settings.group || (!home->is_open && !request.is_repetition())) {
+  const bool is_open = home && home->is_open && !context.claims.get_fleet().was_alone();
+  if (!home || home->group != context.settings.group || (!is_open && !request.is_repetition())) {
     return context.outbox.get_writer().add_message(sender, make_reply(request, Message::UNAVAILABLE));
   }
   const rules::Claim claim{sender, request.number()};

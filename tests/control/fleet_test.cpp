@@ -1,4 +1,6 @@
 // Claims between groups, on whole simulated relays. The checker fails a test if a packet reaches another call.
+#include <gtest/gtest-spi.h>
+
 #include "common/call_legs.hpp"
 #include "tests/control/cluster_fixture.hpp"
 
@@ -286,6 +288,14 @@ TEST_F(FleetTest, LegThatWaitsForItsClaimIsNotReaped) {
   scheduler.advance_time(control::Config{}.idle_timeout + 5s);
   ASSERT_EQ(execute_request(1, control::GetCall{call.id()}).outcome, Outcome::ok);
   EXPECT_TRUE(get_leg(1, call).is_claim_pending);
+}
+
+TEST_F(FleetTest, KnownIssueLegThatSharesItsEndpointIsNotDetachedByAnotherGroup) {
+  proto::Call stale = describe_call(1, get_endpoint(0));
+  stale.mutable_legs(0)->set_shares_endpoint(true);
+  ASSERT_EQ(execute_request(1, CreateCall{stale}).outcome, Outcome::ok);
+  ASSERT_EQ(execute_request(2, CreateCall{describe_call(2, get_endpoint(0))}).outcome, Outcome::ok);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_leg(1, stale).is_detached), "is_detached");
 }
 
 }  // namespace

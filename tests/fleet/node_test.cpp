@@ -1,6 +1,7 @@
 // Orders of messages that the protocol has to survive. ScriptedFleet also checks that no two groups send to one
 // endpoint.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "rules/snapshot.hpp"
 #include "tests/fleet/scripted_fleet.hpp"
@@ -171,6 +172,7 @@ TEST_F(NodeTest, ChallengeLeavesTheHolderUnconfirmed) {
   start_call(2, {"copy", kEndpoint, proto::CLAIM_MODE_CHALLENGE});
   EXPECT_TRUE(groups[2].table->find_rule("copy")->legs[0].is_detached);
   EXPECT_TRUE(groups[1].table->find_rule("a")->legs[0].is_unconfirmed);
+  EXPECT_GE(start_call(3, {"retry", kEndpoint, proto::CLAIM_MODE_CHALLENGE}), kDrainInterval);
 }
 
 TEST_F(NodeTest, LegThatIsPutWithoutItsClaimIsMuteUntilItHasIt) {
@@ -312,6 +314,95 @@ TEST_F(NodeTest, GroupThatLeavesTheConfigurationCountsUntilItIsSilent) {
   fleet.advance_time(kClaimTimeout + 400ms);
   EXPECT_LE(start_call(1, {"c", {get_sbc_address(3), 1000}}), 3ms);
   EXPECT_TRUE(groups[1].is_sending("c"));
+}
+
+class RemovedGroupTest : public NodeTest {
+ protected:
+  static constexpr Endpoint kMovedEndpoint{get_sbc_address(3), 1000};
+
+  // Removes and stops group 3, and gives group 1 a call on its former prefix.
+  RemovedGroupTest() {
+    groups[3].is_running = false;
+    for (const std::size_t group : {0, 1, 2}) groups[group].reload_configuration(make_configuration(3, {0, 1, 2, 2}));
+    fleet.advance_time(2s);
+    start_call(1, {"old", kMovedEndpoint});
+    EXPECT_TRUE(groups[1].is_sending("old"));
+  }
+
+  void add_group() {
+    for (const std::size_t group : {0, 1, 2}) groups[group].reload_configuration(groups[3].configuration);
+    fleet.advance_time(1s);
+  }
+
+  void restart_group() {
+    groups[3].is_running = true;
+    groups[3].take_over();
+    fleet.advance_time(1s);
+  }
+
+  void expect_new_call_to_detach_the_old_one() {
+    start_call(3, {"new", kMovedEndpoint});
+    EXPECT_TRUE(groups[3].is_sending("new"));
+    EXPECT_FALSE(groups[1].is_sending("old"));
+  }
+};
+
+TEST_F(RemovedGroupTest, LearnsTheClaimsOfItsAbsenceIfItIsAddedBeforeItStarts) {
+  add_group();
+  restart_group();
+  expect_new_call_to_detach_the_old_one();
+}
+
+TEST_F(RemovedGroupTest, GrantsNothingUntilItIsAddedAgain) {
+  restart_group();
+  start_call(3, {"early", kMovedEndpoint});
+  EXPECT_THAT(groups[3].results["early"], HasSubstr("waits for all groups"));
+  add_group();
+  expect_new_call_to_detach_the_old_one();
+}
+
+TEST(NewGroupTest, GroupThatHasRunAloneGrantsNothingWhileTheOldHomeDoes) {
+  for (const bool has_had_call : {false, true}) {
+    ScriptedFleet fleet(2);
+    auto& groups = fleet.groups;
+    fleet.advance_time(300ms);
+    groups[0].start_call({"old", kEndpoint});
+    groups.emplace_back(2, Configuration{{{{kEndpoint.address, 32}, GroupId{2}}}, {}}, fleet.now);
+    if (has_had_call) groups[2].start_call({"test", {kEndpoint.address, 2000}});
+    for (const std::size_t group : {2, 1}) groups[group].reload_configuration(make_configuration(3, {2, 1}));
+    groups[1].start_call({"early", kEndpoint});
+    if (!has_had_call) groups[2].start_call({"own", kEndpoint});
+    fleet.advance_time(1s);
+    EXPECT_THAT(groups[1].results["early"], HasSubstr("waits for all groups"));
+    groups[0].reload_configuration(groups[1].configuration);
+    fleet.advance_time(300ms);
+    groups[1].start_call({"new", kEndpoint});
+    fleet.advance_time(300ms);
+    EXPECT_TRUE(groups[1].is_sending("new"));
+  }
+}
+
+TEST_F(NodeTest, PendingLegWithTheHigherRequestOrderGetsTheEndpointInEitherOrder) {
+  for (std::uint16_t port = 1000; const auto [first, second] : {std::pair(1, 2), std::pair(2, 1)}) {
+    const Endpoint endpoint{kEndpoint.address, port += 2};
+    for (const std::uint64_t group : {first, second}) {
+      groups[group].start_call({std::to_string(port), endpoint, proto::CLAIM_MODE_TAKE, group, /*waits_for_claims=*/false});
+      fleet.advance_time(300ms);
+    }
+    EXPECT_TRUE(groups[2].is_sending(std::to_string(port)));
+    EXPECT_FALSE(groups[1].is_sending(std::to_string(port)));
+  }
+}
+
+TEST_F(NodeTest, KnownIssueGroupThatWasDeclaredGoneSendsUntilAnotherAnswers) {
+  start_call(3, {"old", kEndpoint});
+  groups[3].is_running = false;
+  fleet.advance_time(kClaimTimeout + 100ms);
+  ASSERT_TRUE(groups[1].node->get_membership().declare_gone(GroupId{3}));
+  start_call(2, {"new", kEndpoint});
+  groups[3].is_running = true;
+  groups[3].take_over();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(fleet.advance_time(1s)), "two groups send");
 }
 
 TEST_F(NodeTest, SnapshotHasTheClaimsOfItsStart) {
