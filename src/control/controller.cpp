@@ -351,7 +351,6 @@ void Controller::run_round(TimePoint now) {
   } else {
     standby_health_.finish_round(get_table().get_engines(), get_probe_interval(), now);
   }
-  if (executor_ && prefix_check_slot_) prefix_check_slot_ = executor_->calls.suspend_foreign_legs(*prefix_check_slot_);
   retry_waiting_requests(now);
 }
 

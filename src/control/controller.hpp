@@ -165,8 +165,6 @@ class Controller {
   std::vector<EndedCall> inherited_ended_calls_;
   // When the data plane last became active.
   TimePoint activation_time_;
-  // The next slot whose leg has to be checked against changed prefixes.
-  std::optional<std::uint32_t> prefix_check_slot_;
   std::unique_ptr<ActiveState> active_;
   std::unique_ptr<Executor> executor_;
 

@@ -5,7 +5,6 @@
 namespace pomona::control {
 
 void Controller::set_groups(std::vector<GroupPrefix> prefixes, std::map<GroupId, Ipv4Address> addresses) {
-  if (prefixes != config_.group_prefixes) prefix_check_slot_ = 0;
   config_.group_prefixes = std::move(prefixes);
   config_.group_addresses = std::move(addresses);
   if (executor_) active_->claims.apply_config(assignment_.feature_level);

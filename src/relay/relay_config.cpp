@@ -213,11 +213,10 @@ void read_peers(const Table& root, RelayConfig& config) {
   for (const Table& table : tables) read_peer(table, config);
 }
 
-// Either every group has an address, or none.
-std::optional<Ipv4Address> read_group_address(const Table& table, GroupId id, RelayConfig& config) {
+std::optional<Ipv4Address> read_group_address(const Table& table, GroupId id, bool is_required, RelayConfig& config) {
   std::map<GroupId, Ipv4Address>& addresses = config.control.group_addresses;
-  if (!config.api.groups.empty() && addresses.empty() == table.contains("address")) {
-    table.report_error("address", "expected it in every entry of groups, or in none");
+  if (is_required && !table.contains("address")) {
+    table.report_error("address", "missing; with several groups, each needs its virtual_endpoints.first_address here");
   }
   if (!table.contains("address")) return std::nullopt;
   const Ipv4Address address = table.get_parsed("address", kRequired, parse_ipv4_address);
@@ -232,18 +231,19 @@ std::optional<Ipv4Address> read_group_address(const Table& table, GroupId id, Re
     table.report_error("address", fmt::format("{} is listed twice", to_string(address)));
   }
   if (addresses.size() == kMaxGroupCount) {
-    table.report_error("address", fmt::format("at most {} groups can have one", kMaxGroupCount));
+    table.report_error("address", fmt::format("a fleet has at most {} groups", kMaxGroupCount));
   }
   return addresses[id] = address;
 }
 
 void read_groups(const Table& root, RelayConfig& config) {
   std::vector<GroupPrefix>& prefixes = config.control.group_prefixes;
-  for (const Table& table : root.get_tables("groups")) {
+  const auto tables = root.get_tables("groups");
+  for (const Table& table : tables) {
     const GroupId id{table.get_integer<std::uint16_t>("id", kRequired)};
     const api::GroupDescription group{id, table.get_parsed_list("sbc_prefixes", parse_network),
                                       table.get_parsed_list("api_urls", parse_api_url),
-                                      read_group_address(table, id, config)};
+                                      read_group_address(table, id, tables.size() > 1, config)};
     if (std::ranges::count(config.api.groups, group.id, &api::GroupDescription::id) != 0) {
       table.report_error("id", fmt::format("group {} is listed twice", to_underlying(group.id)));
     }
@@ -259,26 +259,6 @@ void read_groups(const Table& root, RelayConfig& config) {
   if (std::ranges::count(config.api.groups, config.failover.group, &api::GroupDescription::id) == 0) {
     root.report_error("groups", fmt::format("expected an entry with id = {}", to_underlying(config.failover.group)));
   }
-}
-
-// Groups without addresses exchange no claims, so the legs that stay could send to the ports of the new home's calls.
-Result<> check_prefix_change(const RelayConfig& current, const RelayConfig& next) {
-  if (next.api.groups.size() == 1 || !next.control.group_addresses.empty()) return {};
-  const auto is_own_address = [](const RelayConfig& config, Ipv4Address address) {
-    return find_owner_group(config.control.group_prefixes, address) == config.failover.group;
-  };
-  for (const RelayConfig* config : {&current, &next}) {
-    for (const auto& [prefix, group] : config->control.group_prefixes) {
-      // An address has the owner of the one before it, unless a prefix starts or ends there.
-      const auto size = static_cast<std::uint32_t>(std::uint64_t{1} << (32 - prefix.length));
-      for (const Ipv4Address address : {prefix.address, prefix.address + size}) {
-        if (!is_own_address(current, address) || is_own_address(next, address)) continue;
-        return make_error("sbc_prefixes: {} can leave group {} only if each entry of groups has an address",
-                          to_string(address), to_underlying(current.failover.group));
-      }
-    }
-  }
-  return {};
 }
 
 void read_sbc_limits(const Table& root, std::vector<control::SbcLimit>& limits) {
@@ -423,9 +403,7 @@ Result<> check_reloadable(const RelayConfig& current, const RelayConfig& next) {
     if (next.fixed_values.at(key) != value) changed_keys.push_back(key);
   }
   if (!changed_keys.empty()) return make_error("a change of {} needs a restart", fmt::join(changed_keys, ", "));
-  return check_prefix_change(current, next).and_then([&] {
-    return current.control.secret.check_rotation(next.control.secret);
-  });
+  return current.control.secret.check_rotation(next.control.secret);
 }
 
 std::string format_relay_name(RelayId id) { return fmt::format("relay-{}", to_underlying(id)); }

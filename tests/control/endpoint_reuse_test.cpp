@@ -1,6 +1,4 @@
 // One call's packets must not reach another call that reuses its SBC endpoint or its virtual endpoint.
-#include <gtest/gtest-spi.h>
-
 #include "tests/control/scripted_group.hpp"
 
 namespace pomona::control {
@@ -16,7 +14,7 @@ class EndpointReuseTest : public ScriptedGroupTest {
     return call;
   }
 
-  // The groups have no addresses, and so exchange no claims. FleetTest moves prefixes between groups that do.
+  // As at feature level 0, the groups exchange no claims. FleetTest moves prefixes between groups that do.
   void move_sbc_to_another_group() {
     get_active().controller.set_groups({{}, {{kSbcAddress, 32}, GroupId{1}}, {{kSbcAddress + 1, 32}, GroupId{2}}});
     advance_time(20ms);
@@ -55,18 +53,6 @@ TEST_F(EndpointReuseTest, CallOfAMovedSbcCanBeUpdated) {
   EXPECT_EQ(execute_request(CreateCall{describe_call("new", 1004)}).outcome, Outcome::wrong_group);
 }
 
-// Only between groups without addresses. See journal/bugs/reverted-prefix-leaves-legs-mute.md.
-TEST_F(EndpointReuseTest, KnownIssueReceiveOnlyLegStaysMuteAfterItsPrefixReturns) {
-  proto::Call call = describe_call("a", 1000);
-  call.mutable_legs(0)->set_direction(proto::RECVONLY);
-  create_call(call, 0);
-  move_sbc_to_another_group();
-  advance_time(200ms);
-  get_active().controller.set_groups({{}});
-  advance_time(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_leg("a").awaits_source), "awaits_source");
-}
-
 TEST_F(EndpointReuseTest, ReceiveOnlyLegKeepsItsAudioWhileItsPrefixIsMissing) {
   proto::Call call = describe_call("a", 1000);
   call.mutable_legs(0)->set_direction(proto::RECVONLY);
@@ -77,25 +63,6 @@ TEST_F(EndpointReuseTest, ReceiveOnlyLegKeepsItsAudioWhileItsPrefixIsMissing) {
   get_active().controller.set_groups({{}});
   create_call(describe_call("b", 1002), 0);
   EXPECT_FALSE(get_leg("a").awaits_source);
-}
-
-TEST_F(EndpointReuseTest, LegOfAMovedSbcWaitsForItsNextPacket) {
-  const CallRecord call = create_call(describe_call("old", 1000), 0);
-  move_sbc_to_another_group();
-  EXPECT_TRUE(get_leg("old").awaits_source);
-  get_active().events.emplace_back(dataplane::SourceConfirmed{get_leg("old").slot, call.legs[0].ssrc});
-  advance_time(20ms);
-  EXPECT_FALSE(get_leg("old").awaits_source);
-}
-
-// Only between groups without addresses.
-TEST_F(EndpointReuseTest, KnownIssueLegWhoseTeardownIsLostAfterTheMoveKeepsSending) {
-  const CallRecord call = create_call(describe_call("old", 1000), 0);
-  move_sbc_to_another_group();
-  get_active().events.emplace_back(dataplane::SourceConfirmed{get_leg("old").slot, call.legs[0].ssrc});
-  // The SBC ends the call, and names its port for a call of the other group.
-  advance_time(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_leg("old").awaits_source), "awaits_source");
 }
 
 TEST_F(EndpointReuseTest, SharingLegGetsNoSlotThatItsSbcStillSendsTo) {

@@ -113,7 +113,8 @@ TEST_F(RelayConfigTest, NamesKeyAndValueOfInconsistency) {
       {"128/26\"", "128/26\", '198.51.100.130/26'", "sbc_prefixes: 198.51.100.128/26 is listed twice"},
       {"128/26\"]", "128/26\"]\naddress = '192.0.2.1'", "address: expected 198.51.100.64, which is virtual_endpoints"},
       {"[[groups]]", "[[groups]]\nid = 9\nsbc_prefixes = []\naddress = '192.0.2.1'\n[[groups]]",
-       "groups[1].address: expected it in every entry of groups, or in none"},
+       "groups[1].address: missing; with several groups"},
+      {"[[groups]]", "[[groups]]\nid = 9\nsbc_prefixes = []\n[[groups]]", "groups[0].address: missing"},
       {"[[groups]]", "[[groups]]\nid = 9\nsbc_prefixes = []\naddress = '198.51.100.65'\n[[groups]]",
        "groups[0].address: 198.51.100.65 is one of the virtual IPs"},
       {"# workers = 1", "gateway = '192.0.2.1'", "media.gateway: 192.0.2.1 is outside 198.51.100.0/24"},
@@ -168,19 +169,11 @@ TEST_F(RelayConfigTest, ReloadRefusesOnlyKeysThatNeedRestart) {
   EXPECT_EQ(result.error(), "a change of media needs a restart");
 }
 
-TEST_F(RelayConfigTest, ReloadMovesAPrefixOnlyBetweenGroupsWithAddresses) {
-  const auto check_groups = [&](const std::string& own_prefix, const std::string& other_entry) {
-    const std::string text = fmt::format("sbc_prefixes = '{}'\n{}\n#", own_prefix, other_entry);
-    return check_reloadable(parse_example().value(), parse_example("sbc_prefixes =", text).value());
-  };
-  const std::string other_group = "[[groups]]\nid = 1\nsbc_prefixes = ";
-  EXPECT_TRUE(check_groups("198.51.100.128/27", ""));
-  EXPECT_TRUE(check_groups("198.51.100.128/26", other_group + "'198.51.100.128/25'"));
-  EXPECT_THAT(check_groups("198.51.100.128/27", other_group + "[]").error(),
-              HasSubstr("198.51.100.160 can leave group 0 only if each entry of groups has an address"));
-  EXPECT_FALSE(check_groups("198.51.100.128/26", other_group + "'198.51.100.130/32'"));
-  EXPECT_TRUE(check_groups("198.51.100.128/26", "address = '198.51.100.64'\n" + other_group +
-                                                    "'198.51.100.130/32'\naddress = '198.51.100.96'"));
+TEST_F(RelayConfigTest, ReloadMovesAPrefixToANewGroup) {
+  const std::string groups =
+      "sbc_prefixes = '198.51.100.128/26'\naddress = '198.51.100.64'\n"
+      "[[groups]]\nid = 1\nsbc_prefixes = '198.51.100.130/32'\naddress = '198.51.100.96'\n#";
+  EXPECT_TRUE(check_reloadable(parse_example().value(), parse_example("sbc_prefixes =", groups).value()));
 }
 
 TEST_F(RelayConfigTest, ReloadAcceptsOnlyTheNextStepOfASecretRotation) {

@@ -16,7 +16,6 @@ namespace {
 
 // Short, so that calls are spread one by one at a low setup rate.
 constexpr GroupTime kAllowanceLifetime = 10ms;
-constexpr std::uint32_t kCheckedSlotsPerRound = 8192;
 // Linux retransmits the data of a closed socket for about 100 s.
 constexpr std::chrono::seconds kMaxSetupDelay = 120s;
 
@@ -418,19 +417,6 @@ void CallService::confirm_leg(const dataplane::SourceConfirmed& report) {
   const rules::Leg& leg = rule->get_leg(report.slot);
   if (leg.ssrc != report.ssrc || !leg.is_unconfirmed || leg.challenge_number != report.challenge_number) return;
   state_.execute_command([&](proto::Command& command) { command.set_confirm_leg(to_underlying(report.slot)); });
-}
-
-std::optional<std::uint32_t> CallService::suspend_foreign_legs(std::uint32_t first_slot) {
-  const std::uint32_t end_slot = std::min(first_slot + kCheckedSlotsPerRound, table_.get_slots().first_unused_slot);
-  for (std::uint32_t slot = first_slot; slot < end_slot; ++slot) {
-    const rules::Rule* rule = table_.find_rule(LegSlot{slot});
-    if (rule == nullptr) continue;
-    const rules::Leg& leg = rule->get_leg(LegSlot{slot});
-    if (leg.holds_endpoint() && is_unprotected_address(config_, table_, leg.remote.address)) {
-      state_.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(slot); });
-    }
-  }
-  return end_slot < table_.get_slots().first_unused_slot ? std::optional(end_slot) : std::nullopt;
 }
 
 void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint now) {

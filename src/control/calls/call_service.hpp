@@ -29,11 +29,8 @@ class CallService {
   // Ignores the report of an earlier pin. The change keeps the version that clients see.
   void store_playback_report(proto::PlaybackReport report);
   void confirm_leg(const dataplane::SourceConfirmed& report);
-  // Makes the legs of unprotected addresses wait for their SBC's next packet, because their teardown may have gone to
-  // the other group. Checks a limited number of slots from `first_slot`, and returns the next one, if any.
-  std::optional<std::uint32_t> suspend_foreign_legs(std::uint32_t first_slot);
   void record_orphan_packet(const dataplane::OrphanPacket& report) { orphan_streams_.record_packet(report); }
-  // Reaps the call if all its legs were idle at one instant.
+  // Reaps the call if all its legs were idle at one instant, and only mutes it if an SBC is unreachable.
   void handle_idle_leg(const dataplane::LegIdle& report, TimePoint now);
 
   void set_feature_level(FeatureLevel level) { feature_level_ = level; }

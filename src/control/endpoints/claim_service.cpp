@@ -48,13 +48,6 @@ bool may_serve_address(const Config& config, const rules::RuleTable& table, Ipv4
   return table.get_claims().find_home(address) || is_own_address(config, address);
 }
 
-bool is_unprotected_address(const Config& config, const rules::RuleTable& table, Ipv4Address address) {
-  const auto lacks_claims = [&](const GroupPrefix& entry) {
-    return entry.group != config.replication.group && table.get_claims().find_member(entry.group) == nullptr;
-  };
-  return !may_serve_address(config, table, address) && std::ranges::any_of(config.group_prefixes, lacks_claims);
-}
-
 ClaimService::ClaimService(const Config& config, ReplicatedTable& state, ResponseQueue& responses, Effects& effects,
                            Epoch epoch)
     : config_(config),

@@ -12,8 +12,6 @@ ClaimModes to_claim_modes(const EndpointClaims& claims);
 
 // Returns whether this group may give new legs endpoints of `address`.
 bool may_serve_address(const Config& config, const rules::RuleTable& table, Ipv4Address address);
-// Returns whether a group that exchanges no claims with this one may give away endpoints of `address`.
-bool is_unprotected_address(const Config& config, const rules::RuleTable& table, Ipv4Address address);
 
 // On the active, for one epoch: joins the claims between groups (docs/fleet.md) to the table, the requests and the data
 // plane.

@@ -1,7 +1,5 @@
 #include "control/endpoints/outage_monitor.hpp"
 
-#include "control/endpoints/claim_service.hpp"
-
 namespace pomona::control {
 
 void OutageMonitor::begin_epoch(bool has_lost_changes, FeatureLevel feature_level) {
@@ -40,11 +38,8 @@ void OutageMonitor::suspend_legs(bool includes_silent_legs) {
     if (rule == nullptr) continue;
     const rules::Leg& leg = rule->get_leg(LegSlot{slot});
     const bool is_sending = leg.direction == proto::SENDRECV || leg.direction == proto::SENDONLY;
-    // Its teardown may have gone to the other group.
-    const bool is_foreign = is_unprotected_address(config_, table, leg.remote.address);
     // A detached leg counts too, because the revert of a tentative change attaches it again.
-    if (!leg.remote.is_specified() || leg.is_unconfirmed || !(includes_silent_legs || is_sending || is_foreign))
-      continue;
+    if (!leg.remote.is_specified() || leg.is_unconfirmed || !(includes_silent_legs || is_sending)) continue;
     if (feature_level_ < FeatureLevel::release_0_3_1) {
       state_.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(slot); });
     } else {

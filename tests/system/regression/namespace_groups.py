@@ -175,6 +175,7 @@ class Groups(Deployment):
         groups = "".join(
             f"[[groups]]\nid = {other}\nsbc_prefixes = {json.dumps(prefixes)}\n"
             f"api_urls = {json.dumps([f'http://192.0.2.{10 + peer}:8400' for peer in self.list_members(other)])}\n"
+            + (f'address = "198.51.100.{64 + 32 * other}"\n' if len(self.sbc_prefixes) > 1 else "")
             for other, prefixes in enumerate(self.sbc_prefixes)
         )
         (self.directory / f"relay-{index}.toml").write_text(
