@@ -190,6 +190,7 @@ TEST_F(FleetTest, LiveCallRegainsItsEndpointFromAStaleSetupOfAnotherGroup) {
   const proto::Call stale = describe_call(2, get_endpoint(0));
   ASSERT_EQ(execute_request(2, CreateCall{stale}).outcome, Outcome::ok);
   ASSERT_TRUE(get_leg(1, live).is_detached);
+  EXPECT_FALSE(scheduler.wait_until([&] { return is_sending(1, live); }, dataplane::kHolderTimeout));
   EXPECT_TRUE(scheduler.wait_until([&] { return is_sending(1, live); }, 500ms));
   EXPECT_TRUE(get_leg(2, stale).is_detached);
 }

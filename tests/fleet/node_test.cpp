@@ -383,7 +383,7 @@ TEST(NewGroupTest, GroupThatHasRunAloneGrantsNothingWhileTheOldHomeDoes) {
 }
 
 TEST_F(NodeTest, PendingLegWithTheHigherRequestOrderGetsTheEndpointInEitherOrder) {
-  for (std::uint16_t port = 1000; const auto [first, second] : {std::pair(1, 2), std::pair(2, 1)}) {
+  for (std::uint16_t port = 1000; const auto& [first, second] : {std::pair(1, 2), std::pair(2, 1)}) {
     const Endpoint endpoint{kEndpoint.address, port += 2};
     for (const std::uint64_t group : {first, second}) {
       groups[group].start_call({std::to_string(port), endpoint, proto::CLAIM_MODE_TAKE, group, /*waits_for_claims=*/false});
