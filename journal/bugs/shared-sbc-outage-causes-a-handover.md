@@ -8,4 +8,4 @@
 
 **Fix.** While the active has silent legs, a standby that has probed fewer legs gets the same factor of 0.75.
 
-**Test.** `HandoverTest.StandbyThatRestartsDuringAnOutageOfTheSbcGetsNoHandoverAndReapsNoCall`.
+**Tests.** `HandoverTest.StandbyThatTheSilentSbcHasNeverAnsweredGetsNoHandover` and `RelayThatStartsDuringAnOutageOfTheSbcReapsNoCall`.

@@ -192,8 +192,9 @@ struct CandidateHeard {
 inline constexpr Duration kHolderTimeout = 2s;
 
 // Answered by `report` if the leg in `slot`, which holds report.source, is silent: it has received nothing for
-// kHolderTimeout, or has failed to confirm itself. A leg counts as heard when it got that endpoint, and at the activation.
-// After a shorter silence, the leg sends nothing until its next packet, or until kHolderTimeout after the last check.
+// kHolderTimeout, or has failed to confirm itself. A leg counts as heard when it got that endpoint, and at the
+// activation. After a shorter silence, the leg sends nothing until its next packet, or until kHolderTimeout after the
+// last check.
 struct CheckHolder {
   LegSlot slot{};
   CandidateHeard report;

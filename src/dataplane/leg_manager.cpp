@@ -295,7 +295,8 @@ void LegManager::report_idle_leg(const Leg& leg) {
   if (context_.now < report.expiry_time || !context_.has_bulk_event_space()) return;
   if (const Ipv4Address address = leg.inbound.remote_address; address != Ipv4Address{}) {
     const TimePoint max_expiry_time = std::max(report.expiry_time, silence_start_time + context_.config.hold_timeout);
-    const TimePoint expiry_time = sbcs_.confirm_reachability(address, report.expiry_time, idle_timeout).value_or(max_expiry_time);
+    const TimePoint expiry_time =
+        sbcs_.confirm_reachability(address, report.expiry_time, idle_timeout).value_or(max_expiry_time);
     report.is_sbc_unreachable = context_.now < std::min(expiry_time, max_expiry_time);
     if (report.is_sbc_unreachable && (leg.inbound.awaits_source || !sbcs_.is_unreachable(address))) return;
     if (!report.is_sbc_unreachable) report.expiry_time = std::min(expiry_time, max_expiry_time);

@@ -22,7 +22,8 @@ constexpr std::size_t kMaxArpHostCount = 1 << 17;
 bool PathChecker::Probe::is_awaited(TimePoint start_time, TimePoint now) const {
   // A wait is timed from the start of the silence. If each check waited anew, the setups of one dead SBC would block
   // all of a proxy's workers.
-  return now < std::min(start_time, unanswered_time.value_or(start_time)) + std::max(kPathCheckTimeout, round_trip_time * 3 / 2);
+  return now < std::min(start_time, unanswered_time.value_or(start_time)) +
+                   std::max(kPathCheckTimeout, round_trip_time * 3 / 2);
 }
 
 void PathChecker::Probe::record_request(TimePoint now) {
@@ -81,6 +82,8 @@ bool PathChecker::continue_check(Ipv4Address address, TimePoint start_time) {
     echo.record_request(now);
     ++probe_count_;
   }
+  // Another worker may send all the requests.
+  if (!echo.unanswered_time) echo.unanswered_time = now;
   // An ARP reply does not name its request, so only one may be open. The sender address 0 (RFC 5227) tells its reply
   // from those to other requests.
   const TimePoint arp_time = arp.request_time + (arp.unanswered_time ? kPathCheckTimeout : kArpInterval);

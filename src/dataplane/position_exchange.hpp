@@ -19,7 +19,8 @@ constexpr bool is_position_port(std::uint16_t port) {
 
 class PositionExchange {
  public:
-  PositionExchange(WorkerContext& context, FlowTable& table, NeighborTable& neighbors, Transmitter& transmitter, SourceMonitor& sources)
+  PositionExchange(WorkerContext& context, FlowTable& table, NeighborTable& neighbors, Transmitter& transmitter,
+                   SourceMonitor& sources)
       : context_(context), table_(table), neighbors_(neighbors), transmitter_(transmitter), sources_(sources) {}
 
   void receive_datagram(Ipv4Address source, Bytes payload);

@@ -63,7 +63,8 @@ void SbcMonitor::run_round() {
     const auto sbc = sbcs_.find(entry.first);
     return sbc == sbcs_.end() || !is_major(sbc->second);
   });
-  auto probe_budget = std::max<std::size_t>(kProbesPerRound, std::ssize(sbcs_) * 2 * kRoundInterval / min_probe_interval_);
+  auto probe_budget =
+      std::max<std::size_t>(kProbesPerRound, std::ssize(sbcs_) * 2 * kRoundInterval / min_probe_interval_);
   for (auto& [address, sbc] : sbcs_) {
     if (is_major(sbc) && sbc.has_answered_echo) {
       major_sbcs_.try_emplace(address);

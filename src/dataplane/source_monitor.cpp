@@ -24,7 +24,8 @@ void SourceMonitor::set_candidates(const SetLeg& command) {
 }
 
 bool SourceMonitor::update_confirmation(const Leg& leg, const SetLeg& command, bool has_same_remote) {
-  const bool is_challenge = command.awaits_source && has_same_remote && command.challenge_number != leg.challenge_number;
+  const bool is_challenge =
+      command.awaits_source && has_same_remote && command.challenge_number != leg.challenge_number;
   if (is_challenge) sources_[command.slot].challenge_end_time = context_.now + kCandidateDuration;
   if (const auto entry = sources_.empty() ? sources_.end() : sources_.find(command.slot); entry != sources_.end()) {
     Sources& sources = entry->second;
@@ -45,7 +46,8 @@ void SourceMonitor::confirm_source(Leg& leg) {
 
 void SourceMonitor::expire_muting(Leg& leg) {
   const auto entry = sources_.find(*leg.slot);
-  if (entry != sources_.end() && entry->second.muting_end_time.value_or(TimePoint::max()) <= context_.now) confirm_source(leg);
+  if (entry != sources_.end() && entry->second.muting_end_time.value_or(TimePoint::max()) <= context_.now)
+    confirm_source(leg);
 }
 
 void SourceMonitor::remove_leg(LegSlot slot) {

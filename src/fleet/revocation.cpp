@@ -7,7 +7,8 @@ namespace {
 Message::Type compare_claims(const Message& request, const Claimant::Contender& holder) {
   if (request.is_default_rtcp() && holder.use == EndpointUse::rtp) return Message::KEPT;
   if (!request.is_default_rtcp() && holder.use == EndpointUse::default_rtcp) return Message::REVOKED;
-  const bool is_older = request.has_request_order() && holder.request_order && holder.request_order < request.request_order();
+  const bool is_older =
+      request.has_request_order() && holder.request_order && holder.request_order < request.request_order();
   if (request.mode() == proto::CLAIM_MODE_YIELD && is_older) return Message::REVOKED;
   if (request.mode() != proto::CLAIM_MODE_TAKE) return Message::KEPT;
   const bool is_newer = request.has_request_order() && holder.request_order > request.request_order();

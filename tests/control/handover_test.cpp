@@ -152,21 +152,15 @@ TEST_F(HandoverTest, CallsSurviveAnOutageOfThePathToTheirSbc) {
   EXPECT_GT(environment.checker.get_packet_count(), packet_count + 50);
 }
 
-TEST_F(HandoverTest, StandbyThatRestartsDuringAnOutageOfTheSbcGetsNoHandoverAndReapsNoCall) {
+TEST_F(HandoverTest, RelayThatStartsDuringAnOutageOfTheSbcReapsNoCall) {
   const Duration duration = control::Config{}.idle_timeout + 10s;
-  // Half of the legs are not affected, because no relay probes them.
-  proto::Call call = border.describe_call(1);
-  call.mutable_legs(0)->mutable_remote()->set_address(1);
-  ASSERT_EQ(execute_request(control::CreateCall{call}).outcome, Outcome::ok);
-  scheduler.advance_time(1s);
   faults.isolate_host(environment.topology.get_border_host(0), Plane::media, duration);
   scheduler.advance_time(1s);
   for (const HostIndex standby : cluster.list_standby_hosts()) faults.restart_host(standby, 100ms);
   scheduler.advance_time(3s);
-  ASSERT_EQ(cluster.get_active_host(), active);
   faults.restart_host(active, 200ms);
   scheduler.advance_time(duration - 4100ms);
-  EXPECT_EQ(get_status().call_count, 2U);
+  EXPECT_EQ(get_status().call_count, 1U);
 }
 
 TEST_F(HandoverTest, ActiveDoesNotReportServingWhileNoPacketArrives) {

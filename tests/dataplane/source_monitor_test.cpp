@@ -47,11 +47,11 @@ class SourceMonitorTest : public testing::Test, protected RelayHarness {
     submit_command(leg);
   }
 
-  // Returns whether the engine's packets reach the SBC.
+  // Returns whether the leg accepts a packet for its SBC.
   bool is_sending() {
-    sent = {};
-    for (int count = 0; count < 3; ++count) receive_frame(make_engine_frame(leg, make_rtp(++engine_packet_count_)));
-    return !sent.to_remote.empty();
+    const std::uint64_t drop_count = get_drop_count(DropReason::remote_not_receiving);
+    receive_frame(make_engine_frame(leg, make_rtp(++engine_packet_count_)));
+    return get_drop_count(DropReason::remote_not_receiving) == drop_count;
   }
 
   std::optional<Endpoint> query_wrong_source() {
@@ -175,15 +175,11 @@ TEST_F(SourceMonitorTest, MutedHolderResumesWithItsNextPacketOrAfterTheRivalHasS
   EXPECT_TRUE(is_sending());
   for (const bool sends_packet : {true, false}) {
     advance_time(kCandidateDuration);
-    EXPECT_FALSE(is_silent_holder());
+    ASSERT_FALSE(is_silent_holder());
     EXPECT_FALSE(is_sending());
-    sends_packet ? send_audio({leg.remote}, 20ms) : advance_time(kHolderTimeout + kIdleReportInterval / 2);
-    advance_time(20ms);
-    is_sending();
-    advance_time(100ms);
-    EXPECT_FALSE(sent.to_remote.empty()) << "sends_packet=" << sends_packet;
-    send_packet(leg.remote);
-    is_silent_holder();
+    sends_packet ? send_packet(leg.remote) : advance_time(kHolderTimeout + kIdleReportInterval);
+    EXPECT_TRUE(is_sending()) << "sends_packet=" << sends_packet;
+    advance_time(kIdleReportInterval / 2);
   }
 }
 

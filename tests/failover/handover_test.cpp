@@ -76,6 +76,17 @@ TEST_F(HandoverTest, LossyActiveAvoidsAStandbyThatItsSbcHasNeverAnswered) {
   EXPECT_EQ(wait_until_handover(), Duration::max());
 }
 
+TEST_F(HandoverTest, StandbyThatTheSilentSbcHasNeverAnsweredGetsNoHandover) {
+  MediaMeasurement silent = kIntactMedia;
+  silent.silent_leg_fraction = silent.unconfirmed_leg_fraction = 0.5;
+  MediaMeasurement unanswered = kIntactMedia;
+  unanswered.probed_leg_fraction = 0.5;
+  set_media(kIntactMedia, unanswered);
+  advance_time(100ms);
+  set_media(silent, unanswered);
+  EXPECT_EQ(wait_until_handover(), Duration::max());
+}
+
 TEST_F(HandoverTest, SaturatedWorkerCausesNoHandover) {
   MediaMeasurement saturated = make_lossy_media(0.5);
   saturated.check_time = get_local_time(0);

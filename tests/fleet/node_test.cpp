@@ -386,7 +386,8 @@ TEST_F(NodeTest, PendingLegWithTheHigherRequestOrderGetsTheEndpointInEitherOrder
   for (std::uint16_t port = 1000; const auto& [first, second] : {std::pair(1, 2), std::pair(2, 1)}) {
     const Endpoint endpoint{kEndpoint.address, port += 2};
     for (const std::uint64_t group : {first, second}) {
-      groups[group].start_call({std::to_string(port), endpoint, proto::CLAIM_MODE_TAKE, group, /*waits_for_claims=*/false});
+      groups[group].start_call(
+          {std::to_string(port), endpoint, proto::CLAIM_MODE_TAKE, group, /*waits_for_claims=*/false});
       fleet.advance_time(300ms);
     }
     EXPECT_TRUE(groups[2].is_sending(std::to_string(port)));

@@ -233,7 +233,8 @@ PendingResponse CallService::execute(const UpdateCall& request) {
   const std::optional<Route> route = select_route(update.call, rule);
   if (!route) return {.response = make_no_capacity(call)};
   PendingResponse result = update_rule(*rule, update, *route);
-  if (result.response.outcome == Outcome::ok) challenge_holders(*rule, update.claims, result);
+  if (result.response.outcome == Outcome::ok)
+    challenge_holders(*table_.find_rule(call.get_id()), update.claims, result);
   return result;
 }
 
@@ -295,7 +296,7 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
   if (!is_refusable) result.undo.reset();
   result.response.calls.front().description = call.serialized.get_bytes();
   if (releases_endpoint && request.waits_for_drain) {
-    std::ranges::copy(list_endpoints(rule), std::back_inserter(endpoints));
+    std::ranges::copy(list_endpoints(*table_.find_rule(call.get_id())), std::back_inserter(endpoints));
     result.waits_for_drain = true;
     result.drain_endpoints = std::move(endpoints);
   }
@@ -439,7 +440,9 @@ void CallService::handle_idle_leg(const dataplane::LegIdle& report, TimePoint no
       report.check_time < report.expiry_time - config_.idle_timeout + config_.get_answer_timeout()) {
     return;
   }
-  const auto is_unreachable = [&](const rules::Leg& leg) { return idle_legs_.at({leg.slot, leg.ssrc}).is_sbc_unreachable; };
+  const auto is_unreachable = [&](const rules::Leg& leg) {
+    return idle_legs_.at({leg.slot, leg.ssrc}).is_sbc_unreachable;
+  };
   if (std::ranges::any_of(rule->legs, is_unreachable)) return mute_idle_call(*rule);
   state_.get_transaction().events.push_back({{.type = Event::Type::call_reaped,
                                               .subject = std::string(rule->get_id()),

@@ -94,7 +94,8 @@ bool apply_waiting_setup(const rules::RuleTable& table, const rules::CallDescrip
   return true;
 }
 
-std::vector<LegSlot> list_challenged_legs(const rules::RuleTable& table, const rules::Rule& rule, const EndpointClaims& claims) {
+std::vector<LegSlot> list_challenged_legs(const rules::RuleTable& table, const rules::Rule& rule,
+                                          const EndpointClaims& claims) {
   std::vector<LegSlot> slots;
   for (std::size_t index = 0; const rules::Leg& leg : rule.legs) {
     if (claims[index++] != EndpointClaim::wait || !leg.is_detached) continue;

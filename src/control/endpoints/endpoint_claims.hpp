@@ -32,7 +32,8 @@ EndpointClaims list_restoring_claims(const rules::Rule& rule, const rules::CallD
 bool apply_waiting_setup(const rules::RuleTable& table, const rules::CallDescription& call, proto::PutRule& state);
 
 // Returns the legs that hold the endpoints for which `rule` waits, and that can confirm themselves.
-std::vector<LegSlot> list_challenged_legs(const rules::RuleTable& table, const rules::Rule& rule, const EndpointClaims& claims);
+std::vector<LegSlot> list_challenged_legs(const rules::RuleTable& table, const rules::Rule& rule,
+                                          const EndpointClaims& claims);
 
 // Mutes the leg in `slot` until its SBC sends a packet that cannot be among the last ones of an ended call.
 void challenge_leg(ReplicatedTable& state, LegSlot slot, FeatureLevel feature_level);

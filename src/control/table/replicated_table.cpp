@@ -28,7 +28,8 @@ std::span<const rules::Leg> find_audio_legs(const rules::Rule& rule) {
 
 std::chrono::seconds get_idle_timeout(const Config& config, const rules::Rule& rule) {
   // The data plane drops the packets of such a leg without noticing them.
-  if (std::ranges::any_of(rule.legs, [](const rules::Leg& leg) { return leg.is_claim_pending; })) return config.hold_timeout;
+  if (std::ranges::any_of(rule.legs, [](const rules::Leg& leg) { return leg.is_claim_pending; }))
+    return config.hold_timeout;
   if (rule.liveness == proto::LIVENESS_UNANSWERED) return config.get_answer_timeout();
   const bool expects_media = !rule.is_ringing && std::ranges::all_of(find_audio_legs(rule), [](const rules::Leg& leg) {
     return leg.direction == proto::SENDRECV && leg.remote.is_specified() && !leg.may_be_silent;
