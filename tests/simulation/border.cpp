@@ -290,6 +290,7 @@ void Border::receive_frame(const Frame& frame) {
   const auto [ethernet, ether_type, payload] = packet::parse_ethernet(frame).value();
   const auto ipv4 = packet::parse_ipv4(payload);
   if (ipv4 && packet::parse_echo(*ipv4)) {
+    if (!environment_.topology.answers_echo) return;
     const Frame reply = packet::build_echo_reply(ethernet, *ipv4, get_host_mac(host_));
     if (!reply.empty() && ipv4->header.destination == get_host_address(host_)) environment_.send_frame(host_, reply);
     return;

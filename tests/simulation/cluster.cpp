@@ -23,9 +23,6 @@ Cluster::Cluster(Scheduler& scheduler, Topology topology)
     borders_.emplace_back(environment, relays_, group);
   }
   scheduler.repeat_task([this] { return maintain_connections(); });
-  environment.handle_unreachable_call = [this](std::size_t group, CallNumber call) {
-    borders_[group].abandon_call(call);
-  };
   environment.handle_view_change = [this](std::size_t group) { state_losses.record_view(group); };
   environment.handle_incomplete_start = std::bind_front(&StateLossTracker::record_incomplete_start, &state_losses);
 }

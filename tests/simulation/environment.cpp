@@ -74,12 +74,6 @@ void Environment::send_frame(HostIndex source, Frame frame, Duration transmit_de
   }
 }
 
-void Environment::record_relay_arrival(HostIndex relay, const Frame& frame) {
-  const auto udp = packet::parse_udp_frame(frame);
-  if (!udp || !is_border_address(topology, udp->header.source.address) || udp->header.source.port == kNgPort) return;
-  last_border_packet_times[{relay, read_tag(udp->payload).value().call}] = scheduler.get_time();
-}
-
 void Environment::send_heartbeat(Endpoint source, Endpoint destination, const std::string& payload) {
   const auto find_host = [](Endpoint endpoint) {
     return to_underlying(endpoint.address) - to_underlying(kFirstHostAddress);

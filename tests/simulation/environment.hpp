@@ -31,7 +31,6 @@ class Environment {
 
   // `transmit_delay` has passed since a relay's last check of the frame. Like network delay, it is beyond its control.
   void send_frame(HostIndex source, Frame frame, Duration transmit_delay = {});
-  void record_relay_arrival(HostIndex relay, const Frame& frame);
   // Over the control network.
   void send_heartbeat(Endpoint source, Endpoint destination, const std::string& payload);
   void record_chosen_view(std::size_t group, const failover::View& view);
@@ -68,8 +67,6 @@ class Environment {
   std::map<std::pair<CallNumber, std::size_t>, DigitSource> digit_sources;
   // By group: when it last was without any listed journal.
   std::map<std::size_t, TimePoint> state_loss_times;
-  // By relay and call: when the last RTP or RTCP packet of the border arrived.
-  std::map<std::pair<HostIndex, CallNumber>, TimePoint> last_border_packet_times;
   // A firewall on the media network, which leaves replication and engine control with only the control network.
   bool drops_link_datagrams = false;
   double duplicate_probability = 0;
@@ -79,8 +76,6 @@ class Environment {
   std::function<void(std::size_t group)> handle_view_change;
   // An active reports that its log may lack changes.
   std::function<void(std::size_t group, Epoch)> handle_incomplete_start;
-  // A relay has reaped a call whose SBC has not reached it for the idle timeout. No promise covers such an outage.
-  std::function<void(std::size_t group, CallNumber call)> handle_unreachable_call;
   // For the refusal of a request other than a setup.
   std::function<void(std::size_t group, const control::Response&, TimePoint request_time)> check_refusal =
       [this](std::size_t, const control::Response& response, TimePoint) { checker.check_refusal(response); };

@@ -29,6 +29,7 @@ Topology draw_topology(Scheduler& scheduler, bool is_capacity_short, RunOptions 
   if (options.group_count != 0) topology.group_count = options.group_count;
   topology.has_claims = topology.group_count > 1 && !options.omits_claims &&
                         (options.group_count != 0 || scheduler.derive_stream("claims").draw_event(0.8));
+  topology.answers_echo = scheduler.derive_stream("echo").draw_event(0.75);
   topology.shares_machines = topology.group_count == 1 && topology.relay_count == 3 && scheduler.draw_event(0.4);
   topology.engine_capacities.resize(2 + scheduler.draw_index(3));
   if (topology.group_count == 3 && scheduler.draw_event(0.5)) {
@@ -50,9 +51,9 @@ class RandomRun {
         is_capacity_short_(scheduler.draw_event(0.25)),
         cluster_(scheduler, draw_topology(scheduler, is_capacity_short_, options)) {
     scheduler.add_trace(
-        "groups={} claims={} relays={} witnesses={} shares_machines={} workers={} guard={} capacities={}",
+        "groups={} claims={} relays={} witnesses={} shares_machines={} workers={} guard={} echo={} capacities={}",
         topology_.group_count, topology_.has_claims, topology_.relay_count, topology_.witness_count,
-        topology_.shares_machines, topology_.worker_count, topology_.has_guard,
+        topology_.shares_machines, topology_.worker_count, topology_.has_guard, topology_.answers_echo,
         fmt::join(topology_.engine_capacities, ","));
     if (scheduler.draw_event(0.5)) cluster_.environment.max_sync_duration = 4ms;
     cluster_.environment.check_refusal = [this](std::size_t group, const control::Response& response,

@@ -98,7 +98,6 @@ RelayProcess::RelayProcess(Environment& environment, std::size_t group, std::siz
   }
   environment.frame_receivers[host] = [this](const Frame& frame) {
     if (!is_alive) return;
-    environment_.record_relay_arrival(host, frame);
     port_.inject_frame(frame);
     wake_workers();
   };
@@ -269,12 +268,7 @@ void RelayProcess::record_event(control::Event event) {
   scheduler.add_trace("host {}: event {} subject={} cause={} call_count={}", host, to_underlying(event.type),
                       event.subject, event.cause, event.call_count);
   if (event.type == control::Event::Type::call_reaped) {
-    const auto call = static_cast<CallNumber>(std::stoul(event.subject));
-    environment_.checker.record_reaping(call);
-    if (!environment_.network.is_reachable(Plane::media, environment_.topology.get_border_host(group_), host) &&
-        scheduler.get_time() - environment_.last_border_packet_times[{host, call}] >= control::Config{}.idle_timeout) {
-      environment_.handle_unreachable_call(group_, call);
-    }
+    environment_.checker.record_reaping(static_cast<CallNumber>(std::stoul(event.subject)));
   }
   events_.push_back(std::move(event));
 }

@@ -28,6 +28,8 @@ struct Topology {
   std::uint64_t max_packet_rate = 0;
   // The groups exchange claims, and each takes calls of every border.
   bool has_claims = false;
+  // Otherwise the borders answer only ARP.
+  bool answers_echo = true;
   // Streams carry DTMF and RTCP besides audio.
   bool has_mixed_media = false;
   // Engines and witnesses run on the machines of the relays, in turn.
