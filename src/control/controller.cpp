@@ -360,6 +360,8 @@ void Controller::supervise_engines(TimePoint now) {
   // Without the lease no engine gets media, so a lack of progress says nothing about an engine.
   if (!replica_.is_backlogged() && !deferred_assignment_ && effects_.has_lease(assignment_.epoch)) {
     executor_->engines.finish_round(probe_interval, may_drain, now);
+    executor_->calls.set_feature_level(assignment_.feature_level);
+    executor_->calls.expire_playbacks();
   }
   // Deletions precede the QuotaCommit that they allow.
   active_->sessions.encode_changes();

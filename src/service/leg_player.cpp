@@ -1,24 +1,11 @@
 #include "service/leg_player.hpp"
 
-#include "common/media_controls.hpp"
+#include "common/playback_length.hpp"
 
 namespace pomona::service {
 namespace {
 
 static_assert(audio::count_samples(1ms) == kPlaybackSamplesPerMs);
-
-// Requires a playback with a start time.
-audio::PromptPlayer::Range compute_range(const proto::Playback& playback) {
-  const std::int64_t length = std::max(playback.sample_count(), 1U);
-  const std::int64_t start = playback.start_sample();
-  std::int64_t repeat_count = playback.repeat_count() != 0 ? playback.repeat_count() : UINT32_MAX;
-  if (playback.repeat_duration_ms() != 0) {
-    const std::int64_t min_end = start + audio::count_samples(1ms * playback.repeat_duration_ms());
-    repeat_count = std::min(repeat_count, (min_end + length - 1) / length);
-  }
-  repeat_count = std::min(repeat_count, audio::PromptPlayer::kMaxSampleCount / length);
-  return {start, std::max<std::int64_t>(repeat_count * length - start, 0)};
-}
 
 }  // namespace
 
@@ -46,8 +33,8 @@ void LegPlayer::set_playback(const proto::Playback& playback, audio::PromptLibra
   if (!playback_->is_scheduled && playback.has_start_time_ms()) {
     const TimePoint start_time = call_start_time + 1ms * playback.start_time_ms();
     // No engine has started a playback that this one has known without a start time.
-    playback_->sender.player.start_playing(compute_range(playback), is_known ? std::max(start_time, now) : start_time,
-                                           now);
+    playback_->sender.player.start_playing({playback.start_sample(), count_playback_samples(playback)},
+                                           is_known ? std::max(start_time, now) : start_time, now);
   }
   playback_->is_scheduled = playback.has_start_time_ms();
 }

@@ -16,7 +16,9 @@ class MediaControlsTest : public ScriptedGroupTest {
   }
 
   proto::Call get_call() { return rules::parse_call(get_rule("a").call); }
-  std::size_t get_engine_index() { return get_table().get_engine(get_rule("a").pin.engine).record.name().back() - '0'; }
+  std::size_t get_engine_index(const std::string& id = "a") {
+    return get_table().get_engine(get_rule(id).pin.engine).record.name().back() - '0';
+  }
 
   Outcome play_file() {
     proto::Call call = get_call();
@@ -24,9 +26,9 @@ class MediaControlsTest : public ScriptedGroupTest {
     return execute_request(UpdateCall{call, get_rule("a").version}).outcome;
   }
 
-  void report_progress(const engine::PlaybackProgress& progress) {
-    const rules::Rule& rule = get_rule("a");
-    engines[get_engine_index()]->results.push_back(
+  void report_progress(const engine::PlaybackProgress& progress, const std::string& id = "a") {
+    const rules::Rule& rule = get_rule(id);
+    engines[get_engine_index(id)]->results.push_back(
         {.address = {.pin_token = rule.pin.token, .leg_slots = {rule.get_first_slot()}},
          .playback_progress = progress});
     advance_time(50ms);
@@ -70,6 +72,25 @@ TEST_F(MediaControlsTest, RefusedPlaybackIsUndoneAndKeepsTheBlock) {
   EXPECT_EQ(play_file(), Outcome::engine_refused);
   EXPECT_EQ(get_call().DebugString(), call.DebugString());
   EXPECT_NE(get_leg("a").filter, nullptr);
+}
+
+TEST_F(MediaControlsTest, CallWithoutAnEngineIsDirectAgainWhenItsPlaybackAndDigitsHaveEnded) {
+  proto::Call call = describe_call("b", 2000);
+  *call.add_legs() = describe_call("b", 2002).legs(0);
+  call.mutable_service()->set_type(proto::Service::TYPE_BRIDGE);
+  ASSERT_TRUE(execute_request(CreateCall{call}).calls.at(0).is_direct);
+  proto::LegControls& controls = *call.mutable_controls()->add_legs();
+  controls.mutable_playback()->set_id(7);
+  controls.mutable_playback()->set_repeat_count(2);
+  controls.add_digits()->set_id(8);
+  ASSERT_EQ(execute_request(UpdateCall{call, 1}).outcome, Outcome::ok);
+  report_progress({.ready_items = {{7, 12000}, {8, 0}}}, "b");
+  for (const auto& engine : engines) engine->is_running = false;
+  advance_time(2900ms);
+  EXPECT_FALSE(get_rule("b").is_direct());
+  advance_time(100ms);
+  EXPECT_TRUE(get_leg("b").peer);
+  EXPECT_FALSE(rules::parse_call(get_rule("b").call).has_controls());
 }
 
 }  // namespace

@@ -401,14 +401,29 @@ void CallService::store_playback_report(proto::PlaybackReport report) {
   // A tentative change needs its engine's verdict, so the call must not become direct yet. The engine repeats its
   // report.
   if (table_.find_undo_record(rule->get_first_slot()) != nullptr) report.clear_finished_ids();
-  proto::Call call = parse_call(rule->call);
-  if (!apply_playback_report(report, state_.get_time() - rule->creation_time, call)) return;
+  store_playback_progress(*rule, report);
+}
+
+void CallService::expire_playbacks() {
+  constexpr std::size_t kMaxCallCount = 32;
+  const std::vector<rules::Rule*>& rules = table_.get_unpinned_calls().rules;
+  for (std::size_t count = 0; count < std::min(kMaxCallCount, rules.size()); ++count) {
+    const rules::Rule& rule = *rules[expiry_index_++ % rules.size()];
+    if (table_.find_undo_record(rule.get_first_slot()) != nullptr) continue;
+    const auto report = list_finished_media(parse_call(rule.call), state_.get_time() - rule.creation_time);
+    if (!report.finished_ids().empty()) store_playback_progress(rule, report);
+  }
+}
+
+void CallService::store_playback_progress(const rules::Rule& rule, const proto::PlaybackReport& report) {
+  proto::Call call = parse_call(rule.call);
+  if (!apply_playback_report(report, state_.get_time() - rule.creation_time, call)) return;
   proto::PutRule state;
-  rules::encode_rule(*rule, state);
-  state.set_version(rule->version + kRollbackVersionStep);
+  rules::encode_rule(rule, state);
+  state.set_version(rule.version + kRollbackVersionStep);
   const rules::CallDescription description = call;
   const Route route =
-      can_be_direct(description, rule) ? *select_route(description, rule) : Route{rule->pin, rule->direct_token};
+      can_be_direct(description, &rule) ? *select_route(description, &rule) : Route{rule.pin, rule.direct_token};
   put_rule(std::move(state), description, route, Fingerprint::none);
 }
 

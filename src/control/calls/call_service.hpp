@@ -28,6 +28,9 @@ class CallService {
 
   // Ignores the report of an earlier pin. The change keeps the version that clients see.
   void store_playback_report(proto::PlaybackReport report);
+  // Removes the playbacks and digits that have ended from a limited number of unpinned calls, which have no engine to
+  // report that. Each call continues where the previous one stopped.
+  void expire_playbacks();
   void confirm_leg(const dataplane::SourceConfirmed& report);
   void record_orphan_packet(const dataplane::OrphanPacket& report) { orphan_streams_.record_packet(report); }
   // Reaps the call if all its legs were idle at one instant, and only mutes it if an SBC is unreachable.
@@ -82,6 +85,7 @@ class CallService {
   // `undo` is set if `request` undoes the last update.
   PendingResponse update_rule(const rules::Rule& rule, const UpdateCall& request, Route route,
                               const proto::UndoRecord* undo = nullptr);
+  void store_playback_progress(const rules::Rule& rule, const proto::PlaybackReport& report);
   // Does nothing if the leg's call has changed since it was detached.
   // Makes `result` wait for the last packets of the legs that hold the endpoints for which `rule` waits.
   void challenge_holders(const rules::Rule& rule, const EndpointClaims& claims, PendingResponse& result);
@@ -116,6 +120,8 @@ class CallService {
   std::optional<Response> durability_refusal_;
   bool has_media_outage_ = false;
   Allowance allowance_;
+  // Into the unpinned calls.
+  std::size_t expiry_index_ = 0;
   OrphanStreams orphan_streams_{state_};
   // Each leg's latest report since idle_legs_start_time_.
   absl::flat_hash_map<std::pair<LegSlot, Ssrc>, dataplane::LegIdle> idle_legs_;

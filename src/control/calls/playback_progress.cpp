@@ -1,6 +1,6 @@
 #include "control/calls/playback_progress.hpp"
 
-#include "common/media_controls.hpp"
+#include "common/playback_length.hpp"
 
 namespace pomona::control {
 namespace {
@@ -41,6 +41,19 @@ bool apply_leg_progress(const proto::PlaybackReport& report, std::uint64_t start
 }
 
 }  // namespace
+
+proto::PlaybackReport list_finished_media(const proto::Call& call, Duration age) {
+  proto::PlaybackReport report;
+  const auto add_if_finished = [&](const auto& item, std::uint64_t duration_ms) {
+    if (item.has_start_time_ms() && std::cmp_less_equal(item.start_time_ms() + duration_ms, age / 1ms))
+      report.add_finished_ids(item.id());
+  };
+  for (const proto::LegControls& leg : call.controls().legs()) {
+    add_if_finished(leg.playback(), count_playback_samples(leg.playback()) / kPlaybackSamplesPerMs);
+    for (const proto::Digit& digit : leg.digits()) add_if_finished(digit, digit.duration_ms() + digit.pause_ms());
+  }
+  return report;
+}
 
 bool apply_playback_report(const proto::PlaybackReport& report, Duration age, proto::Call& call) {
   if (!plays_media(call)) return false;

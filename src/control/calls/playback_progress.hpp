@@ -10,4 +10,7 @@ namespace pomona::control {
 // since the call was created. Returns whether that changes `call`.
 bool apply_playback_report(const proto::PlaybackReport& report, Duration age, proto::Call& call);
 
+// Returns the report of the playbacks and digits that have ended by their schedule, when `call` has `age`.
+proto::PlaybackReport list_finished_media(const proto::Call& call, Duration age);
+
 }  // namespace pomona::control
