@@ -114,5 +114,24 @@ TEST_F(SilentEngineTest, UpdateThatNoEngineCanCheckIsRefused) {
   EXPECT_EQ(get_client_version(get_rule("a").version), 1U);
 }
 
+TEST_F(SilentEngineTest, CallWithoutAnotherEngineMovesToADrainedOneAfterASecond) {
+  for (const char* name : {"1", "2"}) execute_request(SetEngineDraining{name, true});
+  engines[0]->is_running = false;
+  advance_time(900ms);
+  EXPECT_EQ(get_leg("a").pin_token, recording_token);
+  advance_time(200ms);
+  EXPECT_EQ(engines[1]->sessions.size() + engines[2]->sessions.size(), 1U);
+  EXPECT_TRUE(is_recorded());
+}
+
+TEST_F(SilentEngineTest, UnpinnedCallMovesToADrainedEngineThatReturns) {
+  drain_other_engines();
+  stall_first_engine();
+  advance_time(2s);
+  engines[1]->is_running = true;
+  advance_time(200ms);
+  EXPECT_TRUE(engines[1]->sessions.contains(get_leg("a").pin_token));
+}
+
 }  // namespace
 }  // namespace pomona::control

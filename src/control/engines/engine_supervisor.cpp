@@ -34,6 +34,11 @@ constexpr Duration kRecordingSearchTimeout = 900ms;
 constexpr Duration kDrainSourceRetention = 10s;
 constexpr int kSlotPrefetchDistance = 2 * kPrefetchDistance;
 
+// Returns whether `engine` takes no calls only because an operator has drained it.
+bool is_drained(const rules::Engine& engine) {
+  return engine.record.is_up() && engine.record.is_draining() && !engine.record.is_leaving();
+}
+
 }  // namespace
 
 const rules::Engine* find_replying_engine(const rules::RuleTable& table, const dataplane::ProbeReply& reply) {
@@ -138,13 +143,39 @@ std::vector<placement::Move> EngineSupervisor::assign_engines(std::vector<const 
   return moves;
 }
 
+Duration EngineSupervisor::get_silence(const rules::Rule& rule, TimePoint now) const {
+  if (!rule.pin.is_set()) return Duration::max();
+  return now - health_.get_last_progress_time(state_.get_table().get_engine(rule.pin.engine));
+}
+
+void EngineSupervisor::assign_drained_engines(std::span<placement::Move> moves, TimePoint now) const {
+  const rules::RuleTable& table = state_.get_table();
+  for (const rules::Engine& engine : table.get_engines()) {
+    if (!is_drained(engine)) continue;
+    std::uint64_t load = engine.calls.load;
+    for (placement::Move& move : moves) {
+      const rules::Rule& rule = *move.rule;
+      if (move.engine || load + rule.cost > engine.record.quota() || get_silence(rule, now) < kUnpinDelay) continue;
+      // A new or direct call loses no audio if its request is refused.
+      const proto::UndoRecord* undo = table.find_undo_record(rule.get_first_slot());
+      if (rule.is_direct() || (undo != nullptr && undo->previous_call().empty()) || isolator_.is_isolated(rule))
+        continue;
+      move.engine = engine.get_index();
+      load += rule.cost;
+    }
+  }
+}
+
 void EngineSupervisor::plan_repin(TimePoint now) {
   finish_repin();
   isolator_.release_calls(now);
   const rules::RuleTable& table = state_.get_table();
   placement::CapacityPlan plan(table.get_engines());
   std::vector<const rules::Rule*> calls;
-  if (plan.get_free_cost() > 0)
+  const auto has_fallback_room = [](const rules::Engine& engine) {
+    return is_drained(engine) && engine.calls.load < engine.record.quota();
+  };
+  if (plan.get_free_cost() > 0 || std::ranges::any_of(table.get_engines(), has_fallback_room))
     calls.assign(table.get_unpinned_calls().rules.begin(), table.get_unpinned_calls().rules.end());
   std::vector<std::string> engine_names;
   TimePoint failure_time = now;
@@ -157,10 +188,10 @@ void EngineSupervisor::plan_repin(TimePoint now) {
   if (calls.empty()) return;
 
   std::vector<placement::Move> moves = assign_engines(std::move(calls), plan, now);
+  assign_drained_engines(moves, now);
   std::erase_if(moves, [&](const placement::Move& move) {
     const rules::Pin pin = move.rule->pin;
-    const Duration silence =
-        pin.is_set() ? now - health_.get_last_progress_time(table.get_engine(pin.engine)) : Duration::max();
+    const Duration silence = get_silence(*move.rule, now);
     // An engine that a call has stalled recovers only without that call.
     const bool keeps_pin = silence < kUnpinDelay && !isolator_.is_isolated(*move.rule);
     if (!move.engine && (!pin.is_set() || keeps_pin)) return true;
@@ -180,7 +211,8 @@ void EngineSupervisor::plan_repin(TimePoint now) {
                   failure_time};
   const auto prefetch_legs = [](const placement::Move& move) { prefetch_line(&move.rule->legs); };
   process_with_prefetch(std::span(moves), prefetch_legs, [&](const placement::Move& move) {
-    planned_moves_.push_back({move.rule->pin, move.rule->get_first_slot(), move.engine});
+    planned_moves_.push_back({move.rule->pin, move.rule->get_first_slot(), move.engine,
+                              move.engine && is_drained(table.get_engine(*move.engine))});
   });
 }
 
@@ -195,7 +227,7 @@ std::size_t EngineSupervisor::execute_planned_moves(std::size_t max_leg_count, T
       table.prefetch_slot(planned_moves_[kSlotPrefetchDistance].slot);
       table.prefetch_rule(planned_moves_[kPrefetchDistance].slot);
     }
-    const auto& [previous_pin, slot, index] = planned_moves_.front();
+    const auto& [previous_pin, slot, index, is_fallback] = planned_moves_.front();
     const rules::Rule* rule = table.find_rule(slot);
     if (rule == nullptr || rule->pin != previous_pin || rule->get_first_slot() != slot) continue;
     if (!previous_pin.is_set() && rule->is_direct()) continue;
@@ -205,7 +237,8 @@ std::size_t EngineSupervisor::execute_planned_moves(std::size_t max_leg_count, T
       // A new call or a lower quota may have taken the room since the plan. The next round then plans again.
       const rules::Engine& engine = table.get_engine(*index);
       std::uint64_t& added_load = added_loads[to_underlying(*index)];
-      if (!engine.accepts_calls() || engine.calls.load + added_load + rule->cost > engine.record.quota()) {
+      if (!(engine.accepts_calls() || (is_fallback && is_drained(engine))) ||
+          engine.calls.load + added_load + rule->cost > engine.record.quota()) {
         next_repin_time_ = TimePoint::min();
         continue;
       }

@@ -69,6 +69,8 @@ class EngineSupervisor {
     rules::Pin previous_pin;
     LegSlot slot{};
     std::optional<EngineIndex> engine;
+    // Otherwise a drain of `engine` makes the move obsolete.
+    bool is_fallback = false;
   };
 
   struct DrainSource {
@@ -81,6 +83,12 @@ class EngineSupervisor {
   // Tells the links which engines are suspect, and updates return_deadline_.
   void publish_health(bool has_new_failure, TimePoint now);
   void move_refused_calls(TimePoint now);
+  // Ends the trials that are obsolete or accepted, and moves the calls of the latter.
+  void finish_trials(TimePoint now);
+  // Gives an engine that the operator has drained to those of `moves` whose calls have waited long for another.
+  void assign_drained_engines(std::span<placement::Move> moves, TimePoint now) const;
+  // Returns for how long `rule`, which needs an engine, has had none.
+  Duration get_silence(const rules::Rule& rule, TimePoint now) const;
   void record_drain_source(const rules::Rule& rule, const rules::Engine& source, TimePoint now);
   // Returns the engine from which a drain has recently taken `rule`, if it is up. An update ends that, unless the
   // drain is undecided.
