@@ -81,7 +81,7 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kWithdrawRule:
       return erase_rule(LegSlot{command.withdraw_rule()}, now, observer);
     case proto::Command::kMarkTentative:
-      return mark_tentative(command.mark_tentative());
+      return mark_tentative(command.mark_tentative(), observer);
     case proto::Command::kFinalizeRules:
       return finalize_rules(command.finalize_rules(), observer);
     case proto::Command::kSetPins:
@@ -351,20 +351,22 @@ void RuleTable::void_claims(TableObserver& observer) {
   }
 }
 
-void RuleTable::mark_tentative(const proto::UndoRecord& undo) {
+void RuleTable::mark_tentative(const proto::UndoRecord& undo, TableObserver& observer) {
   const LegSlot first_slot = modify_rule(LegSlot{undo.slot()}).get_first_slot();
   check_invariant(undo_records_.emplace(first_slot, undo).second, "a rule has one undo record");
+  observer.handle_tentative_change(*find_rule(first_slot), undo);
 }
 
 void RuleTable::finalize_rules(const proto::SlotList& first_slots, TableObserver& observer) {
   for (const std::uint32_t slot : first_slots.slots()) {
     Rule& rule = modify_rule(LegSlot{slot});
     check_invariant(undo_records_.erase(LegSlot{slot}) == 1, "a rule is finalized once");
-    if (!rule.is_direct() || !rule.pin.is_set()) continue;
-    // The engine has accepted the call, so its media moves there.
-    packet_rate_ += compute_packet_rate(rule.legs, false) - compute_packet_rate(rule.legs, true);
-    rule.direct_token = PinToken::none;
-    observer.handle_rule_change(rule, rule.pin);
+    if (rule.is_direct() && rule.pin.is_set()) {
+      // The engine has accepted the call, so its media moves there.
+      packet_rate_ += compute_packet_rate(rule.legs, false) - compute_packet_rate(rule.legs, true);
+      rule.direct_token = PinToken::none;
+    }
+    observer.handle_finalization(rule);
   }
 }
 

@@ -38,6 +38,9 @@ class TableObserver {
   virtual void handle_rule_change(const Rule& /*rule*/, Pin /*previous_pin*/) {}
   // Only the pin has changed.
   virtual void handle_pin_change(const Rule& rule, Pin previous_pin) { handle_rule_change(rule, previous_pin); }
+  // The last change of `rule` has become tentative, or has been decided.
+  virtual void handle_tentative_change(const Rule& /*rule*/, const proto::UndoRecord& /*undo*/) {}
+  virtual void handle_finalization(const Rule& /*rule*/) {}
   virtual void handle_rule_erasure(const Rule& /*rule*/) {}
   virtual void handle_mapping_change(const Leg& /*leg*/) {}
   // Precedes handle_rule_erasure, unless the setup was refused.
@@ -143,7 +146,7 @@ class RuleTable {
   void challenge_leg(LegSlot slot, TableObserver& observer);
   void set_claim_pending(LegSlot slot, bool is_pending, TableObserver& observer);
   void void_claims(TableObserver& observer);
-  void mark_tentative(const proto::UndoRecord& undo);
+  void mark_tentative(const proto::UndoRecord& undo, TableObserver& observer);
   void finalize_rules(const proto::SlotList& first_slots, TableObserver& observer);
   void restore_free_slots(const proto::TimedValues& slots);
   void add_tombstone(std::uint64_t key, GroupTime now);

@@ -40,6 +40,46 @@ Result<Load> check_call(const codec::CodecTable& codecs, const proto::Call& call
 }
 
 void Session::set_description(const engine::SessionDescription& description, TimePoint now) {
+  reporter_.set_description(description);
+  status_time_ = now;
+  candidate_.reset();
+  if (!needs_check(description)) return apply_description(description, now);
+  candidate_ = std::make_unique<Candidate>(Candidate{description, now, open_new_files(description.call, now)});
+  check_candidate(now);
+}
+
+bool Session::needs_check(const engine::SessionDescription& description) const {
+  // The relay takes any answer to such a description as proof that the recording has ended.
+  const bool ends_recording = !is_recording_paused_ && !description.call.service().record();
+  return description.is_tentative && address_.pin_token != PinToken::none && !ends_recording;
+}
+
+std::vector<audio::PromptPlayer> Session::open_new_files(const proto::Call& call, TimePoint now) const {
+  std::vector<audio::PromptPlayer> files;
+  const proto::Service& service = call.service();
+  if (service.type() == proto::Service::TYPE_PROMPT &&
+      !(legs_[0].prompt && legs_[0].prompt->player.has_prompt(service)))
+    files.emplace_back(resources_.prompts, service, now, now);
+  for (const proto::LegControls& leg : call.controls().legs()) {
+    if (leg.has_playback() && !leg.playback().has_start_time_ms())
+      files.emplace_back(resources_.prompts, "file", leg.playback().file(), now);
+  }
+  return files;
+}
+
+void Session::check_candidate(TimePoint now) {
+  std::optional<Result<>>& status = candidate_->status;
+  for (audio::PromptPlayer& file : candidate_->new_files) {
+    status = file.poll_status(now);
+    if (!status || !*status) return;
+  }
+  status = account_load(check_call(resources_.codecs, candidate_->description.call));
+  if (!*status) return;
+  const std::unique_ptr<Candidate> candidate = std::move(candidate_);
+  apply_description(candidate->description, candidate->arrival_time);
+}
+
+void Session::apply_description(const engine::SessionDescription& description, TimePoint now) {
   const proto::Call& call = description.call;
   address_ = description.address;
   is_bridge_ = call.service().type() == proto::Service::TYPE_BRIDGE;
@@ -54,8 +94,6 @@ void Session::set_description(const engine::SessionDescription& description, Tim
   }
   if (recording_) recording_->set_description(description);
   for (std::size_t index = 0; index < legs_.size(); ++index) set_leg(description, index, now);
-  reporter_.set_description(description);
-  status_time_ = now;
 }
 
 void Session::set_leg(const engine::SessionDescription& description, std::size_t index, TimePoint now) {
@@ -119,6 +157,7 @@ void Session::forward_past_player(packet::TunnelPacket tunnel, TimePoint now, co
 }
 
 TimePoint Session::handle_timer(Epoch epoch, TimePoint now, engine::MediaOutput& output) {
+  if (candidate_ && now >= status_time_) check_candidate(now);
   TimePoint deadline = TimePoint::max();
   for (std::size_t index = 0; index < legs_.size(); ++index) {
     auto& [forwarder, prompt, player] = legs_[index];
@@ -140,7 +179,7 @@ TimePoint Session::handle_timer(Epoch epoch, TimePoint now, engine::MediaOutput&
 }
 
 void Session::report_status(TimePoint now, engine::MediaOutput& output) {
-  const std::optional<Result<>> status = poll_status(now);
+  const std::optional<Result<>> status = candidate_ ? candidate_->status : poll_status(now);
   const bool needs_polling =
       recording_ || plays_media_ || std::ranges::any_of(legs_, [](const Leg& leg) { return leg.prompt != nullptr; });
   status_time_ = !status                     ? now + kPendingStatusInterval
@@ -150,7 +189,7 @@ void Session::report_status(TimePoint now, engine::MediaOutput& output) {
 }
 
 std::optional<Result<>> Session::poll_status(TimePoint now) {
-  std::optional<Result<>> status = account_load();
+  std::optional<Result<>> status = account_load(load_);
   const bool is_admitted = status->has_value();
   engine::PlaybackProgress progress;
   // The first error counts, and before that any pending result.
@@ -175,14 +214,14 @@ std::optional<Result<>> Session::poll_status(TimePoint now) {
 }
 
 // A call that does not fit is served all the same, until the relay has moved it or refused its setup.
-Result<> Session::account_load() {
-  if (!load_) return tl::make_unexpected(load_.error());
+Result<> Session::account_load(const Result<Load>& load) {
+  if (!load) return tl::make_unexpected(load.error());
   LoadAccount& account = resources_.load_account;
-  if (*load_ != accounted_load_ && !account.try_replace_load(accounted_load_, *load_)) {
+  if (*load != accounted_load_ && !account.try_replace_load(accounted_load_, *load)) {
     return make_error("the engine is full: the call's codecs cost {}, and {} of its capacity of {} are in use",
-                      load_->work, account.get_load().work, account.get_capacity());
+                      load->work, account.get_load().work, account.get_capacity());
   }
-  accounted_load_ = *load_;
+  accounted_load_ = *load;
   return {};
 }
 

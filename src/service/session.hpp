@@ -62,6 +62,21 @@ class Session {
     std::unique_ptr<LegPlayer> player;
   };
 
+  // A tentative description that waits for its files, or that this engine refuses. The call keeps its previous one.
+  struct Candidate {
+    engine::SessionDescription description;
+    TimePoint arrival_time;
+    std::vector<audio::PromptPlayer> new_files;
+    // Unset while a file is being opened.
+    std::optional<Result<>> status;
+  };
+
+  // Returns whether the call would lose audio that it has if this engine applied `description` and then refused it.
+  bool needs_check(const engine::SessionDescription& description) const;
+  std::vector<audio::PromptPlayer> open_new_files(const proto::Call& call, TimePoint now) const;
+  // Applies the candidate once nothing but its recording could fail.
+  void check_candidate(TimePoint now);
+  void apply_description(const engine::SessionDescription& description, TimePoint now);
   void set_leg(const engine::SessionDescription& description, std::size_t index, TimePoint now);
   void forward_past_player(packet::TunnelPacket tunnel, TimePoint now, const LegOutput& output);
   LegOutput get_forwarder_output(std::size_t leg_index, engine::MediaOutput& output) const {
@@ -69,7 +84,7 @@ class Session {
   }
   // Returns nothing while a file is being opened.
   std::optional<Result<>> poll_status(TimePoint now);
-  Result<> account_load();
+  Result<> account_load(const Result<Load>& load);
   void report_status(TimePoint now, engine::MediaOutput& output);
 
   engine::SessionAddress address_;
@@ -83,6 +98,7 @@ class Session {
   Result<Load> load_;
   Load accounted_load_;
   bool plays_media_ = false;
+  std::unique_ptr<Candidate> candidate_;
   TimePoint status_time_;
   engine::ResultReporter reporter_;
 };

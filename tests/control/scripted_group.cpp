@@ -9,6 +9,8 @@ engine::RelayAddress get_relay_address(std::size_t index) {
 
 Ipv4Address get_engine_address(std::size_t index) { return Ipv4Address{100} + index; }
 
+bool can_refuse(const proto::Call& call) { return call.service().record() || !call.service().prompt().empty(); }
+
 }  // namespace
 
 void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
@@ -94,7 +96,7 @@ void ScriptedGroupTest::start_engine(std::size_t index, std::optional<proto::Cap
                         .media_address = get_engine_address(index),
                         .capacity = engine_capacity,
                         .capabilities = std::move(capabilities),
-                        .can_refuse = [](const proto::Call& call) { return call.service().record(); }};
+                        .can_refuse = can_refuse};
   for (std::size_t relay = 0; relay < kNodeCount; ++relay) {
     config.groups[GroupId{0}].relays.push_back(get_relay_address(relay).endpoint);
   }
@@ -263,7 +265,7 @@ void ScriptedGroupTest::run_engine(std::size_t index) {
     if (const auto* body = std::get_if<engine::SetSession>(&command)) {
       const engine::SessionDescription& session = *body->description;
       engine.sessions[session.address.pin_token] = session.call;
-      if (session.call.service().record()) engine.results.push_back({session.address, session.version});
+      if (can_refuse(session.call)) engine.results.push_back({session.address, session.version});
       if (body->needs_confirmation)
         engine.plane.handle_session_result({session.address, session.version}, engine.effects);
     }

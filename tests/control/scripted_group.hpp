@@ -75,7 +75,7 @@ struct ScriptedEngine {
   bool consumes_media = true;
   ProbeLoss loss;
   bool answers_probes = true;
-  // What it answers to a call that records. No answer comes while `is_deciding`.
+  // What it answers to a call that records or names a prompt. No answer comes while `is_deciding`.
   std::optional<std::string> recording_error;
   bool is_deciding = false;
   std::vector<engine::SessionResult> results;

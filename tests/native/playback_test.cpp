@@ -283,5 +283,25 @@ TEST_F(PlaybackTest, ToneEndsAtATakeoverAndAtARepin) {
   EXPECT_EQ(detect_digits(make_format("PCMU"), list_rtp()), "3");
 }
 
+TEST_F(PlaybackTest, RefusedFileDoesNotInterruptTheRunningPlayback) {
+  description.is_tentative = true;
+  play_file([](proto::Playback& playback) { playback.set_repeat_count(0); });
+  run_call(100ms);
+  play_file([](proto::Playback& playback) { playback.set_file("absent.wav"); });
+  ASSERT_TRUE(wait_until([&] { return !output.errors.empty(); }));
+  EXPECT_THAT(output.errors.front(), HasSubstr("cannot load"));
+  output.packets.clear();
+  advance_time(200ms);
+  EXPECT_THAT(output.packets, SizeIs(10));
+}
+
+TEST_F(PlaybackTest, RefusedCodecDoesNotInterruptThePeersAudio) {
+  description.is_tentative = true;
+  update_call(make_call({make_leg("PCMU"), make_leg_with({make_format("EVS", 110, 16000)})}));
+  run_call(200ms, /*has_peer_audio=*/true);
+  EXPECT_THAT(output.errors, ElementsAre(HasSubstr("cannot transcode")));
+  EXPECT_THAT(output.packets, SizeIs(10));
+}
+
 }  // namespace
 }  // namespace pomona::test

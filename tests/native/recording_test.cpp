@@ -298,5 +298,23 @@ TEST_F(FileWriterTest, RefusesAFileOnADiskWithoutSpace) {
   EXPECT_THAT(writer.get_status(*file, now).result->error(), HasSubstr("the recording disk is full"));
 }
 
+TEST_F(RecordingTest, RefusedUpdateDoesNotEndAPause) {
+  start_call(make_recorded_call());
+  const std::filesystem::path path = wait_for_part(0);
+  description.is_tentative = true;
+  proto::Call call = make_recorded_call();
+  call.mutable_service()->clear_record();
+  call.mutable_controls()->set_pauses_recording(true);
+  update_call(call);
+  call = make_recorded_call();
+  call.mutable_controls()->add_legs()->mutable_playback()->set_file("absent.wav");
+  update_call(call);
+  send_bytes(to_bytes("during"));
+  update_call(make_recorded_call());
+  send_bytes(to_bytes("after"));
+  ASSERT_TRUE(wait_until([&] { return read_pcap(path).size() >= 3; }));
+  EXPECT_THAT(read_pcap(path), ElementsAre(testing::_, testing::_, testing::Pair(5004, "after")));
+}
+
 }  // namespace
 }  // namespace pomona::test

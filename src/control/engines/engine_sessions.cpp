@@ -170,6 +170,42 @@ void EngineSessions::handle_receipt(std::uint64_t incarnation, const proto::Rece
   for (const std::uint64_t token : receipt.pending_pin_tokens()) receipts.pending_pin_tokens.insert(PinToken{token});
 }
 
+void EngineSessions::start_trial(const rules::Rule& rule, rules::Pin pin) {
+  // Its receipt needs a revision of its own, and also confirms all earlier sessions.
+  encode_changes();
+  state_.advance_revision();
+  trials_[rule.get_key()] = {pin, table_.get_revision(), rule.pin, rule.version};
+  const std::uint64_t incarnation = table_.get_engine(pin.engine).record.incarnation();
+  links_.request_inventory(incarnation);
+  const std::optional<ConnectionId> connection = links_.find_reconciled_connection(incarnation);
+  if (!connection) return;
+  // It takes none of the quota, and leaves no file.
+  proto::Call call = rules::parse_call(rule.call);
+  call.clear_cost();
+  call.clear_signaling_state();
+  call.mutable_service()->clear_record();
+  proto::RelayMessage message = links_.create_message();
+  message.mutable_session_batch()->set_revision(table_.get_revision());
+  proto::Session& session = *message.mutable_session_batch()->add_sessions();
+  encode_session(rule, state_.get_time(), session);
+  session.set_pin_token(to_underlying(pin.token));
+  session.set_call(call.SerializeAsString());
+  session.set_is_tentative(true);
+  links_.expect_receipt(*connection);
+  state_.get_transaction().engine_messages.push_back({*connection, message.SerializeAsString()});
+}
+
+void EngineSessions::end_trial(rules::CallKey key) {
+  if (const auto entry = trials_.extract(key))
+    state_.get_transaction().session_changes.push_back({SessionChange::Type::move, entry.mapped().pin, key});
+}
+
+std::pair<rules::Pin, rules::Revision> EngineSessions::get_deciding_session(const rules::Rule& rule) const {
+  const auto entry = trials_.find(rule.get_key());
+  if (entry == trials_.end() || !entry->second.is_for(rule)) return {rule.pin, rule.revision};
+  return {entry->second.pin, entry->second.revision};
+}
+
 bool EngineSessions::has_receipt(EngineIndex engine, rules::Revision revision) const {
   const Receipts* receipts = find_receipts(engine);
   return receipts != nullptr && receipts->revision >= revision;

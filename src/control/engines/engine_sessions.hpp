@@ -13,6 +13,18 @@ namespace pomona::control {
 // which of them it has received and accepted.
 class EngineSessions {
  public:
+  // A session that gets no media and is in no rule. It shows whether its engine would accept a tentative update that
+  // the call's own engine has refused, so the call need not move to find out.
+  struct Trial {
+    rules::Pin pin;
+    rules::Revision revision = 0;
+    // Of the call when the trial started.
+    rules::Pin call_pin;
+    std::uint32_t call_version = 0;
+
+    bool is_for(const rules::Rule& rule) const { return rule.pin == call_pin && rule.version == call_version; }
+  };
+
   EngineSessions(const Config& config, ReplicatedTable& state, EngineLinks& links)
       : config_(config), state_(state), table_(state.get_table()), links_(links) {}
 
@@ -21,6 +33,14 @@ class EngineSessions {
   // Sends the difference between `inventory` and the table. Fails if `inventory` is malformed.
   Result<> reconcile_engine(std::uint64_t incarnation, const proto::Inventory& inventory);
   void handle_receipt(std::uint64_t incarnation, const proto::Receipt& receipt);
+
+  // `rule` has no trial.
+  void start_trial(const rules::Rule& rule, rules::Pin pin);
+  // Does nothing if the call has none.
+  void end_trial(rules::CallKey key);
+  const std::map<rules::CallKey, Trial>& get_trials() const { return trials_; }
+  // Returns the pin of the session whose answer counts for the present description of `rule`, and its revision.
+  std::pair<rules::Pin, rules::Revision> get_deciding_session(const rules::Rule& rule) const;
 
   bool has_live_engine(rules::Pin pin) const { return pin.is_set() && table_.get_engine(pin.engine).record.is_up(); }
   // Returns whether `engine` has confirmed that it has its sessions as of `revision`.
@@ -58,6 +78,7 @@ class EngineSessions {
   const rules::RuleTable& table_;
   EngineLinks& links_;
   std::map<EngineIndex, Batch> batches_;
+  std::map<rules::CallKey, Trial> trials_;
   // By incarnation.
   absl::flat_hash_map<std::uint64_t, Receipts> receipts_;
 };

@@ -66,6 +66,7 @@ void EngineSupervisor::finish_round(Duration probe_interval, bool may_drain, Tim
     erase_unused_engines(now);
     plan_repin(now);
   }
+  finish_trials(now);
   move_refused_calls(now);
   losses_.finish_round(state_.get_table().get_engines(), std::bind_front(&EngineSupervisor::is_drain_target, this),
                        probe_interval, now);
@@ -309,10 +310,13 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
     const rules::Engine& engine = table.get_engine(rule->pin.engine);
     const proto::EngineRecord& record = engine.record;
     const bool is_repeated = refusals_.is_final(*rule);
-    RefusalHistory::Entry& history = refusals_.record_refusal(*rule, engine, failure->reason, now);
+    RefusalHistory::Entry& history =
+        refusals_.record_refusal(*rule, table.get_engine(failure->engine), failure->reason, now);
+    sessions_.end_trial(rule->get_key());
+    const proto::UndoRecord* undo = table.find_undo_record(rule->get_first_slot());
     const bool has_audio = is_recording_error(failure->reason);
-    const bool is_search_overdue = has_audio && now >= history.first_refusal_time + kRecordingSearchTimeout &&
-                                   table.find_undo_record(rule->get_first_slot()) != nullptr;
+    const bool is_search_overdue =
+        has_audio && now >= history.first_refusal_time + kRecordingSearchTimeout && undo != nullptr;
     const auto get_severity = [&](EngineIndex index) {
       const rules::Engine& other = table.get_engine(index);
       const bool cannot_record = has_audio && (is_search_overdue || failures_.fails_recordings(other));
@@ -330,7 +334,11 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
              is_better(other.get_index()) &&
              other.calls.load + returned_loads[other.get_index()] + rule->cost <= other.record.quota();
     };
-    if (allocation) {
+    if (allocation && !has_audio && undo != nullptr && !undo->previous_call().empty()) {
+      sessions_.start_trial(*rule, {allocation->engine, tokens_.generate_pin_token()});
+      // The refusal is not final.
+      history.pin = {};
+    } else if (allocation) {
       history.has_returned = source != nullptr && source->get_index() == allocation->engine;
       if (engine.is_emptying()) record_drain_source(*rule, engine, now);
       moves_by_engine_name[record.name()].push_back({rule, allocation->engine});
@@ -349,6 +357,26 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
     const std::size_t call_count = execute_moves(moves, now);
     state_.get_transaction().events.push_back(
         {{.type = Event::Type::repin, .subject = name, .cause = "session_failure", .call_count = call_count}});
+  }
+}
+
+void EngineSupervisor::finish_trials(TimePoint now) {
+  const rules::RuleTable& table = state_.get_table();
+  for (auto entry = sessions_.get_trials().begin(); entry != sessions_.get_trials().end();) {
+    const auto [key, trial] = *entry++;
+    const rules::Rule* rule = table.find_rule(key);
+    const rules::Engine& target = table.get_engine(trial.pin.engine);
+    const bool is_needed = rule != nullptr && trial.is_for(*rule) && target.accepts_calls() &&
+                           table.find_undo_record(rule->get_first_slot()) != nullptr;
+    if (is_needed && (sessions_.awaits_receipt(trial.pin, trial.revision) || sessions_.is_pending(trial.pin))) continue;
+    sessions_.end_trial(key);
+    // The call's own engine repeats its refusal, which starts the next trial.
+    if (!is_needed || target.calls.load + rule->cost > target.record.quota()) continue;
+    const rules::Engine& source = table.get_engine(rule->pin.engine);
+    if (source.is_emptying()) record_drain_source(*rule, source, now);
+    execute_moves(std::array{placement::Move{rule, trial.pin.engine}}, now);
+    state_.get_transaction().events.push_back(
+        {{.type = Event::Type::repin, .subject = source.record.name(), .cause = "session_failure", .call_count = 1}});
   }
 }
 

@@ -13,6 +13,8 @@ class FailureQueue {
   struct Failure {
     // Valid until the table changes.
     const rules::Rule* rule = nullptr;
+    // That of the call, or of its trial.
+    EngineIndex engine{};
     std::string reason;
   };
 

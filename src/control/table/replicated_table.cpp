@@ -5,6 +5,7 @@
 
 #include "control/calls/media_controls.hpp"
 #include "control/endpoints/candidate_arbiter.hpp"
+#include "control/table/previous_rule.hpp"
 #include "fleet/pending_legs.hpp"
 #include "rules/direct_route.hpp"
 #include "rules/snapshot.hpp"
@@ -166,6 +167,7 @@ std::unique_ptr<replication::SnapshotSource> ReplicatedTable::create_snapshot() 
 void ReplicatedTable::reset_state() {
   table_ = create_table(config_);
   sbc_limiter_.clear_calls();
+  previous_endpoints_.clear();
   transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
 }
 
@@ -175,6 +177,53 @@ Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
 
 void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) {
   sbc_limiter_.handle_rule_change(rule);
+  const LegSlot slot = rule.get_first_slot();
+  if (previous_endpoints_.contains(slot)) {
+    add_leg_commands(make_previous_rule(*table_, rule, *table_->find_undo_record(slot)));
+  } else {
+    add_leg_commands(rule);
+  }
+  add_session_changes(rule, previous_pin);
+}
+
+void ReplicatedTable::handle_tentative_change(const rules::Rule& rule, const proto::UndoRecord& undo) {
+  if (undo.previous_call().empty() || !changes_forwarding(rule, rules::parse_call_description(undo.previous_call())))
+    return;
+  const rules::Rule previous = make_previous_rule(*table_, rule, undo);
+  std::vector<Endpoint>& endpoints = previous_endpoints_[rule.get_first_slot()];
+  for (const rules::Leg& leg : previous.legs) std::ranges::copy(leg.list_held_endpoints(), back_inserter(endpoints));
+  // The update precedes its undo record in the same entry. Its commands are replaced where they are, because the
+  // mappings of new legs follow them.
+  std::deque<dataplane::Command>& commands = transaction_.dataplane_commands;
+  const std::size_t first_index = commands.size();
+  add_leg_commands(previous);
+  for (std::size_t index = 0; index < first_index; ++index) {
+    const auto* command = std::get_if<dataplane::SetLeg>(&commands[index]);
+    if (command != nullptr && command->first_slot == rule.get_first_slot() &&
+        command->ssrc == rule.get_leg(command->slot).ssrc)
+      commands[index] = commands[first_index + rule.get_leg_index(command->slot)];
+  }
+}
+
+void ReplicatedTable::handle_finalization(const rules::Rule& rule) {
+  if (!end_previous_rule(rule)) return;
+  sbc_limiter_.handle_rule_change(rule);
+  add_leg_commands(rule);
+}
+
+bool ReplicatedTable::end_previous_rule(const rules::Rule& rule) {
+  const auto entry = previous_endpoints_.extract(rule.get_first_slot());
+  if (entry.empty()) return false;
+  for (const Endpoint endpoint : entry.mapped()) {
+    const auto holds_endpoint = [&](const rules::Leg& leg) {
+      return std::ranges::count(leg.list_held_endpoints(), endpoint) != 0;
+    };
+    if (std::ranges::none_of(rule.legs, holds_endpoint)) handle_endpoint_release(endpoint);
+  }
+  return true;
+}
+
+void ReplicatedTable::add_leg_commands(const rules::Rule& rule) {
   const std::chrono::seconds idle_timeout = get_idle_timeout(config_, rule);
   const std::string_view defect = find_defect(rule);
   if (!defect.empty()) {
@@ -208,7 +257,6 @@ void ReplicatedTable::handle_rule_change(const rules::Rule& rule, rules::Pin pre
     set_candidates(rule, leg_index++, std::get<dataplane::SetLeg>(command));
     if (!defect.empty()) mute_leg(std::get<dataplane::SetLeg>(command));
   }
-  add_session_changes(rule, previous_pin);
 }
 
 void ReplicatedTable::handle_pin_change(const rules::Rule& rule, rules::Pin previous_pin) {
@@ -236,6 +284,7 @@ void ReplicatedTable::add_session_changes(const rules::Rule& rule, rules::Pin pr
 
 void ReplicatedTable::handle_rule_erasure(const rules::Rule& rule) {
   sbc_limiter_.handle_rule_erasure(rule);
+  end_previous_rule(rule);
   for (const rules::Leg& leg : rule.legs) transaction_.dataplane_commands.emplace_back(dataplane::ClearLeg{leg.slot});
   if (rule.pin.is_set())
     transaction_.session_changes.push_back({SessionChange::Type::erasure, rule.pin, rule.get_key()});

@@ -77,6 +77,12 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   }
 
   void handle_rule_change(const rules::Rule& rule, rules::Pin previous_pin) override;
+  void handle_tentative_change(const rules::Rule& rule, const proto::UndoRecord& undo) override;
+  void handle_finalization(const rules::Rule& rule) override;
+  void add_leg_commands(const rules::Rule& rule);
+  // Starts a drain for each endpoint that only the previous description of `rule` has. Returns whether the data plane
+  // had that description.
+  bool end_previous_rule(const rules::Rule& rule);
   void handle_pin_change(const rules::Rule& rule, rules::Pin previous_pin) override;
   void add_session_changes(const rules::Rule& rule, rules::Pin previous_pin);
   void handle_rule_erasure(const rules::Rule& rule) override;
@@ -89,6 +95,8 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   ResponseQueue& responses_;
   std::unique_ptr<rules::RuleTable> table_;
   SbcLimiter sbc_limiter_;
+  // The calls whose previous description the data plane has (previous_rule.hpp), each with the endpoints in that.
+  absl::flat_hash_map<LegSlot, std::vector<Endpoint>> previous_endpoints_;
   GroupTime time_{};
   GroupTime last_repin_time_ = GroupTime::min();
   // Of the latest stall, whose queued requests are checked as of its start.

@@ -1,0 +1,115 @@
+// A refused update changes neither the route of a live call nor what its legs receive.
+#include "tests/control/direct_rule_fixture.hpp"
+
+namespace pomona::control {
+namespace {
+
+class RefusedUpdateTest : public DirectRuleTest {
+ protected:
+  // The engines can refuse the result, and it moves the first leg to `port`.
+  static proto::Call add_prompt(proto::Call call, std::uint16_t port = 1000) {
+    call.mutable_service()->set_prompt("prompt.wav");
+    call.mutable_legs(0)->mutable_remote()->set_port(port);
+    call.set_requires_engine(true);
+    return call;
+  }
+
+  void refuse_calls() {
+    for (const auto& engine : engines) engine->recording_error = "service.prompt: the file is missing";
+  }
+
+  // Returns the response to `request`, and calls `check_state` every millisecond until then.
+  Response watch_request(RequestId request, const std::function<void()>& check_state) {
+    wait_until([&] {
+      check_state();
+      return is_answered(request);
+    });
+    return wait_for_response(request);
+  }
+
+  const proto::Call recorded_call = describe_bridge("a", 1000, /*records=*/true);
+};
+
+TEST_F(RefusedUpdateTest, CallStaysOnItsEngineAndNoOtherRecordsIt) {
+  create_call(recorded_call, 0);
+  const rules::Pin pin = get_rule("a").pin;
+  refuse_calls();
+  const Response response = watch_request(submit_update(add_prompt(recorded_call)), [&] {
+    EXPECT_EQ(get_rule("a").pin, pin);
+    for (const std::size_t index : {1, 2}) {
+      for (const auto& [token, call] : engines[index]->sessions) EXPECT_FALSE(call.service().record());
+    }
+  });
+  EXPECT_EQ(response.outcome, Outcome::engine_refused);
+  for (const auto& engine : engines) EXPECT_NE(engine->last_result.error, std::nullopt);
+  advance_time(100ms);
+  EXPECT_EQ(count_sessions(), 1U);
+  EXPECT_TRUE(get_rule("a").engine_history.empty());
+}
+
+TEST_F(RefusedUpdateTest, CallMovesOnceToTheEngineThatAcceptsTheUpdate) {
+  create_call(recorded_call, 0);
+  refuse_calls();
+  engines[2]->recording_error.reset();
+  const Response response = update_call(add_prompt(recorded_call));
+  ASSERT_EQ(response.outcome, Outcome::ok);
+  EXPECT_EQ(response.calls.at(0).engine_name, "2");
+  advance_time(100ms);
+  EXPECT_EQ(count_sessions(), 1U);
+  EXPECT_EQ(get_rule("a").engine_history.front().change_count, 1U);
+}
+
+TEST_F(RefusedUpdateTest, NoRelayGivesALegTheRefusedEndpoint) {
+  for (const bool records : {false, true}) {
+    const proto::Call call = describe_bridge(records ? "recorded" : "direct", records ? 1000 : 1010, records);
+    create_call(call, 0);
+    advance_time(20ms);
+    const dataplane::SetLeg leg = get_leg(call.id());
+    refuse_calls();
+    const Response response = watch_request(submit_update(add_prompt(call, 3000)), [&] {
+      for (const auto& relay : relays) EXPECT_EQ(relay->legs.at(leg.slot).remote, leg.remote);
+    });
+    EXPECT_EQ(response.outcome, Outcome::engine_refused);
+    EXPECT_EQ(get_leg(call.id()).remote_rtcp, leg.remote_rtcp);
+    for (const auto& engine : engines) engine->recording_error.reset();
+    advance_time(100ms);
+  }
+}
+
+TEST_F(RefusedUpdateTest, DirectCallKeepsItsPayloadTypeMap) {
+  proto::Call call = describe_bridge();
+  call.mutable_legs(1)->mutable_codec()->set_payload_type(96);
+  execute_request(CreateCall{call});
+  ASSERT_FALSE(get_leg("a").peer.value().payload_types.is_empty());
+  refuse_calls();
+  call.mutable_legs(0)->mutable_codec()->set_name("EVS");
+  watch_request(submit_update(add_prompt(call)),
+                [&] { EXPECT_FALSE(get_leg("a").peer.value().payload_types.is_empty()); });
+}
+
+TEST_F(RefusedUpdateTest, NextCallOnTheEndpointThatAnAcceptedUpdateLeavesWaitsForADrain) {
+  create_call(recorded_call, 0);
+  set_deciding(true);
+  submit_update(add_prompt(recorded_call, 3000));
+  const RequestId setup = submit_request(CreateCall{describe_call("b", 1000)});
+  advance_time(500ms);
+  ASSERT_EQ(get_leg("a").remote.port, 1000);
+  set_deciding(false);
+  wait_until([&] { return get_leg("a").remote.port == 3000; });
+  EXPECT_GE(wait_until([&] { return is_answered(setup); }), Config{}.drain_interval);
+}
+
+TEST_F(RefusedUpdateTest, NextCallOnThatEndpointWaitsForADrainAfterATeardownDuringTheDecision) {
+  create_call(recorded_call, 0);
+  const LegSlot slot = get_leg("a").slot;
+  set_deciding(true);
+  submit_update(add_prompt(recorded_call, 3000));
+  const RequestId setup = submit_request(CreateCall{describe_call("b", 1000)});
+  advance_time(500ms);
+  submit_request(DeleteCall{"a"});
+  wait_until([&] { return !get_active().legs.contains(slot); });
+  EXPECT_GE(wait_until([&] { return is_answered(setup); }), Config{}.drain_interval);
+}
+
+}  // namespace
+}  // namespace pomona::control
