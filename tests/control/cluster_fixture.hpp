@@ -13,7 +13,8 @@ using control::Response;
 // A settled simulated cluster. Its checker throws Violation, which fails the test, whenever a safety promise breaks.
 class ClusterTest : public testing::Test {
  protected:
-  explicit ClusterTest(Topology topology = {}) : cluster(scheduler, std::move(topology)) {}
+  explicit ClusterTest(Topology topology = {}, std::uint64_t seed = 1)
+      : scheduler(seed), cluster(scheduler, std::move(topology)) {}
 
   void SetUp() override {
     spdlog::set_level(spdlog::level::off);
@@ -55,7 +56,7 @@ class ClusterTest : public testing::Test {
     }
   }
 
-  Scheduler scheduler{1};
+  Scheduler scheduler;
   Cluster cluster;
   Environment& environment = cluster.environment;
   Border& border = cluster.get_border();

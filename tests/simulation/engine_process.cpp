@@ -15,12 +15,15 @@ engine::GroupTable make_group_table(const Topology& topology) {
   return groups;
 }
 
+bool names_prompt(const proto::Call& call) { return !call.service().prompt().empty(); }
+
 engine::Config make_engine_config(const Topology& topology, std::size_t engine_index) {
   return {.name = fmt::format("engine-{}", engine_index),
           .media_address = get_host_address(topology.get_engine_host(engine_index)),
           .capacity = topology.engine_capacities[engine_index],
           .min_timeout = 0ms,
-          .groups = make_group_table(topology)};
+          .groups = make_group_table(topology),
+          .can_refuse = names_prompt};
 }
 
 bool is_answered(const proto::Call& call) { return std::ranges::all_of(call.legs(), &proto::Leg::has_remote); }
@@ -33,6 +36,7 @@ EngineProcess::EngineProcess(Environment& environment, const RelayProcess::Relay
       environment_(environment),
       relays_(relays),
       capacity_(environment.topology.engine_capacities[engine_index]),
+      name_(make_engine_config(environment.topology, engine_index).name),
       control_plane_(make_engine_config(environment.topology, engine_index), scheduler.draw_number()) {
   environment.frame_receivers[host] = [this](const Frame& frame) {
     if (!is_alive) return;
@@ -78,6 +82,7 @@ Duration EngineProcess::poll_thread() {
     links_.poll(now);
   }
   const bool has_received = media_plane_.receive_packets(transport_, now);
+  if (!port_.has_pending_frames()) media_plane_.record_empty_transports();
   for (engine::LinkDatagram datagram; media_plane_.get_link_mailbox().incoming.pop(datagram);) {
     links_.handle_datagram(datagram, read_clock());
   }
@@ -128,6 +133,7 @@ void EngineProcess::start_session(engine::SessionIndex index, const engine::Sess
       sessions_[index] = {description, static_cast<CallNumber>(std::stoul(description.call.id())), {}, now};
   for (int leg = 0; leg < description.call.legs_size() && !is_bridged(description.call); ++leg)
     session.senders.emplace_back(environment_, session.call, leg);
+  session.reporter.set_description(description);
   check_capacity();
 }
 
@@ -137,6 +143,7 @@ void EngineProcess::update_session(engine::SessionIndex index, const engine::Ses
   // The answer of an ng call starts its audio.
   if (!is_answered(session.description.call)) session.next_send_time = now;
   session.description = description;
+  session.reporter.set_description(description);
   check_capacity();
 }
 
@@ -156,6 +163,10 @@ void EngineProcess::handle_packets(std::span<const engine::MediaPacket> packets,
 
 void EngineProcess::handle_tick(TimePoint now, engine::MediaOutput& output) {
   for (auto& [index, session] : sessions_) {
+    if (const proto::Call& call = session.description.call; names_prompt(call) && is_healthy(now)) {
+      session.reporter.report_status(has_prompt(name_, call) ? Result<>() : make_error("service.prompt: cannot load"),
+                                     now, output);
+    }
     const Duration delay = now - session.next_send_time;
     if (delay < 0s) continue;
     session.next_send_time = now + kPtime;

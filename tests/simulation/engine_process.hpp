@@ -3,10 +3,16 @@
 #include "engine/frame_transport.hpp"
 #include "engine/media_plane.hpp"
 #include "engine/relay_links.hpp"
+#include "engine/result_reporter.hpp"
 #include "tests/simulation/leg_sender.hpp"
 #include "tests/simulation/relay_process.hpp"
 
 namespace pomona::simulation {
+
+// An engine refuses every prompt that is not named after it, and sends the call's streams all the same.
+inline bool has_prompt(std::string_view engine_name, const proto::Call& call) {
+  return call.service().prompt().empty() || call.service().prompt() == engine_name;
+}
 
 // The production engine library around an application that sends and checks tagged streams.
 class EngineProcess final : public Process, private engine::Application, private engine::RelayLinks::Io {
@@ -37,6 +43,7 @@ class EngineProcess final : public Process, private engine::Application, private
     CallNumber call = 0;
     std::vector<LegSender> senders;
     TimePoint next_send_time;
+    engine::ResultReporter reporter;
   };
 
   Duration poll_thread();
@@ -67,6 +74,7 @@ class EngineProcess final : public Process, private engine::Application, private
   Environment& environment_;
   const RelayProcess::RelayTable& relays_;
   std::uint32_t capacity_;
+  std::string name_;
   StallRecovery stall_recovery_ = static_cast<StallRecovery>(scheduler.draw_index(3));
   port::MemoryPort port_{get_host_mac(host)};
   engine::FrameTransport transport_{port_, 0, get_host_address(host)};
