@@ -1,4 +1,4 @@
-pomona_add_test(native_test pomona_native pomona_sdp pomona_control)
+pomona_add_test(native_test pomona_native pomona_sdp pomona_control pomona_ng)
 pomona_add_fuzzer(session_fuzzer pomona_native)
 pomona_add_fuzzer(encoder_fuzzer pomona_native)
 pomona_add_fuzzer(write_ring_fuzzer pomona_recording)
