@@ -21,6 +21,7 @@ add_model_tests(register voters BOUNDS -DMAX_BALLOTS=3 -DMAX_VIEW_CHANGES=1
   RULES promise_order accept_order promised_by_majority chosen_by_majority grant_expiry lease_from_send_time
     grant_survives_restart release_before_handover eviction_chosen_first unlisted_relay_recovers retry_keeps_recovery
     synced_before_reply)
+add_model_tests(inherited_ballot voters BOUNDS -DMAX_BALLOTS=1 -DMAX_VIEW_CHANGES=3 RULES sequence_order)
 add_model_tests(lost_disks voters BOUNDS -DMAX_LOST_DISKS=2 -DMAX_VIEW_CHANGES=1
   RULES voter_incarnation unanimous_founding lost_grant_wait skipped_epochs founding_recovers)
 add_model_tests(joint_voters joint_voters

@@ -17,7 +17,7 @@
 mtype = { none, promise_order, accept_order, promised_by_majority, chosen_by_majority, grant_expiry,
           lease_from_send_time, grant_survives_restart, release_before_handover, eviction_chosen_first,
           unlisted_relay_recovers, retry_keeps_recovery, synced_before_reply, voter_incarnation,
-          unanimous_founding, lost_grant_wait, skipped_epochs, founding_recovers }
+          unanimous_founding, lost_grant_wait, skipped_epochs, founding_recovers, sequence_order }
 
 #ifndef MAX_BALLOTS
 #define MAX_BALLOTS 2
@@ -179,8 +179,25 @@ inline finish_prepare() {
   fi
 }
 
+/* The successor of a handover continues its predecessor's ballot, without a prepare. */
+#define CAN_INHERIT(voter) \
+  (!running_epoch[self] && accepted_ballot[voter] && ACTIVE(accepted_view[voter]) == self && \
+   (accepted_ballot[voter] > ballot[self] || \
+    (accepted_ballot[voter] == ballot[self] && accepted_view[voter] > proposed_view[self])))
+
+inline inherit_ballot(voter) {
+  ballot[self] = accepted_ballot[voter];
+  is_preparing[self] = false;
+  grants[self] = 0;
+  old_grants[self] = 0;
+  proposed_set[self] = accepted_set[voter];
+  propose_view(accepted_view[voter]);
+  clear_promises()
+}
+
 #define CAN_ACCEPT(voter) \
-  (ballot[self] && !is_preparing[self] && (ballot[self] >= promised_ballot[voter] || !RULE(accept_order)))
+  (ballot[self] && !is_preparing[self] && (ballot[self] >= promised_ballot[voter] || !RULE(accept_order)) && \
+   (ballot[self] != accepted_ballot[voter] || proposed_view[self] >= accepted_view[voter] || !RULE(sequence_order)))
 
 /* A renewal is the same request again. */
 inline collect_acceptance(voter) {
@@ -218,7 +235,7 @@ inline evict_standby() {
   requires_standby[self] = RULE(eviction_chosen_first)
 }
 
-/* The accepted view moves the grants, so the successor's own prepare need not wait. */
+/* The accepted view moves the grants to the successor. */
 inline hand_over() {
   view_change_count++;
   proposed_view[self] = VIEW(running_epoch[self] + 1, 0, 0, PEER);
@@ -230,6 +247,7 @@ inline hand_over() {
 
 #define VOTER_STEPS(voter) \
   :: STEP(CAN_PROMISE(voter), collect_promise(voter); finish_prepare()) \
+  :: STEP(CAN_INHERIT(voter), inherit_ballot(voter)) \
   :: STEP(CAN_ACCEPT(voter), collect_acceptance(voter))
 
 proctype run_relay(byte self) {

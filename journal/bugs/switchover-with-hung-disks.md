@@ -8,7 +8,7 @@
 
 **Fix.** The active first has an unchanged view chosen, under its lease. If that takes longer than the switchover's timeout, the switchover is cancelled with `cause=votes_not_synced`. Refusing on a reported disk error was rejected: the report takes up to 2 s, and a full disk can still store a vote. A switchover to a standby that is not connected to a majority is refused too.
 
-**Cost.** A switchover starts one round trip and one sync later, and loses no audio meanwhile. One with syncs of over 500 ms is now cancelled, unless the active is shutting down.
+**Cost.** A switchover starts one round trip and one sync later, and loses no audio meanwhile. One on [slow disks](switchover-on-slow-disks.md) is now cancelled, unless the active is shutting down.
 
 **Limit.** Disks that hang between the two views still stop the group.
 

@@ -10,6 +10,9 @@ namespace {
 // successor keeps those frames, which the active has overtaken since.
 constexpr Duration kSwitchoverRetryDelay = 600ms;
 
+// The successor holds frames for 200 ms, and needs one vote before it may send them.
+constexpr Duration kMaxLosslessVoteDuration = 150ms;
+
 auto get_rank(const VoterLink* standby) {
   return get_successor_rank(standby->get_relay_state().health, standby->get_relay_state().delivery);
 }
@@ -58,6 +61,10 @@ Result<> ActiveRole::start_switchover(std::optional<RelayId> successor) {
   ++switchover_id_;
   state_.request_heartbeats();
   return {};
+}
+
+Result<> ActiveRole::start_lossless_switchover(std::optional<RelayId> successor) {
+  return start_switchover(successor).map([&] { switchover_->max_vote_duration = kMaxLosslessVoteDuration; });
 }
 
 std::uint64_t ActiveRole::get_switchover_id(Member relay) const {
@@ -159,13 +166,8 @@ void ActiveRole::advance_switchover(bool has_lease) {
     return;
   }
   if (is_successor_lost || awaits_engines || !state_.is_responsive(link) || state_.proposal || !has_lease) return;
-  if (get_switchover_id(successor) == 0) return;
-  // The lease ends with the successor's view, so a quorum first shows on an unchanged view that its disks still work.
-  switchover_->initial_sequence = switchover_->initial_sequence.value_or(state_.view->sequence);
-  if (!state_.is_leaving && state_.view->sequence == switchover_->initial_sequence) {
-    state_.proposal = state_.view;
-    ++state_.proposal->sequence;
-  } else if (!switchover_->is_draining) {
+  if (get_switchover_id(successor) == 0 || !check_votes()) return;
+  if (!switchover_->is_draining) {
     const RelayState& relay = link->get_relay_state();
     switchover_->is_draining = relay.view == state_.view && relay.switchover_id == switchover_id_;
     // A cancellation loses the frames that were forwarded.
@@ -176,6 +178,17 @@ void ActiveRole::advance_switchover(bool has_lease) {
     // This relay has applied only committed entries and appends no more, so it qualifies as a standby.
     if (!state_.is_leaving) state_.proposal->standbys.push_back(state_.config.self);
   }
+}
+
+bool ActiveRole::check_votes() {
+  Switchover& switchover = *switchover_;
+  switchover.has_checked_votes |=
+      switchover.vote_start_time && state_.now - *switchover.vote_start_time <= switchover.max_vote_duration;
+  if (switchover.has_checked_votes || state_.is_leaving) return true;
+  switchover.vote_start_time = state_.now;
+  state_.proposal = state_.view;
+  ++state_.proposal->sequence;
+  return false;
 }
 
 void ActiveRole::hand_over_if_due() {

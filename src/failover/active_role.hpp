@@ -20,6 +20,8 @@ class ActiveRole {
   // Returns the number of standbys that the new view has evicted.
   std::size_t handle_view_change() { return followers_.update_followers(); }
   Result<> start_switchover(std::optional<RelayId> successor);
+  // The same for an operator, who expects it to lose no packet.
+  Result<> start_lossless_switchover(std::optional<RelayId> successor);
   // Without a lease it proposes nothing: the trouble may be its own, and a proposal cannot be withdrawn.
   void make_decisions(bool has_lease);
   // Returns true, and reports it, if this relay cannot serve and should leave the next election to the others.
@@ -40,9 +42,10 @@ class ActiveRole {
     // The successor is not asked to prepare before this time, unless this relay is leaving.
     TimePoint start_time;
     TimePoint deadline;
-    // That of the view when the successor was first asked to prepare. A later view proves that a quorum can sync the
-    // successor's.
-    std::optional<std::uint64_t> initial_sequence;
+    // See check_votes.
+    Duration max_vote_duration = kSwitchoverTimeout;
+    std::optional<TimePoint> vote_start_time;
+    bool has_checked_votes = false;
     bool is_draining = false;
     // The delivery score has already allowed for the engines that the successor lacks.
     bool accepts_fewer_engines = false;
@@ -56,6 +59,9 @@ class ActiveRole {
   const VoterLink* find_configured_successor() const;
   void propose_voters();
   void advance_switchover(bool has_lease);
+  // The lease ends with the successor's view, so a quorum first shows on an unchanged view that it syncs in time.
+  // Returns whether it has. Requires that no proposal is pending.
+  bool check_votes();
   void hand_over_if_due();
   void report_handover(std::string_view description);
   // Returns whether several standbys are listed, and all are silent here while other voters still receive from them.

@@ -54,7 +54,7 @@ Result<> Coordinator::set_voters(std::vector<VoterAddress> voters) {
 Result<> Coordinator::start_switchover(std::optional<RelayId> successor, TimePoint now) {
   state_.advance_time(now);
   if (!active_role_) return make_error("relay {} is not active", to_underlying(state_.config.self.relay));
-  return active_role_->start_switchover(successor);
+  return active_role_->start_lossless_switchover(successor);
 }
 
 Result<> Coordinator::recover_group(TimePoint now) {

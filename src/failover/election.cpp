@@ -37,6 +37,7 @@ bool Election::poll_as_active() {
   grant_time_ = state_.get_running_time();
   update_waiting_state();
   poll_recovery(true);
+  proposer_.inherit_ballot(/*is_active=*/true);
   if (!proposer_.has_ballot() || proposer_.is_outdated()) seek_ballot(Duration::zero());
   eligibility_time_.reset();
   if (const std::optional<RegisterValue> value = proposer_.get_prepared_value()) {
@@ -54,6 +55,7 @@ void Election::poll_as_candidate() {
   if (proposer_.is_outdated()) proposer_.abandon_ballot();
   poll_recovery(false);
   if (!state_.check_deadline(abstention_deadline_)) return;
+  proposer_.inherit_ballot(/*is_active=*/false);
   if (proposer_.has_ballot()) {
     if (const auto value = proposer_.get_prepared_value()) proposer_.propose_view(make_takeover_view(*value));
   } else if (const auto& accepted = state_.voter.get_vote().view;

@@ -10,7 +10,7 @@ LeaseRenewer::LeaseRenewer(Config config, std::function<void(Epoch, TimePoint)> 
 void LeaseRenewer::set_lease(Epoch epoch, TimePoint deadline, std::optional<RenewalOrder> order) {
   auto shared_order = order ? std::make_shared<const RenewalOrder>(std::move(*order)) : nullptr;
   const std::scoped_lock lock(mutex_);
-  if (!shared_order || !order_ || shared_order->ballot != order_->ballot ||
+  if (!shared_order || !order_ || shared_order->get_term() != order_->get_term() ||
       shared_order->required_voters != order_->required_voters) {
     renewed_deadline_ = TimePoint::min();
   }
@@ -34,12 +34,12 @@ void LeaseRenewer::handle_datagram(Bytes datagram) {
   const Result<Heartbeat> reply = codec_.decode_heartbeat(datagram);
   const VoteReply* vote = reply ? std::get_if<VoteReply>(&reply->body) : nullptr;
   if (!order || vote == nullptr || reply->requester != config_.self.incarnation || reply->echo > send_time_ ||
-      vote->accepted != order->ballot) {
+      !vote->view || std::pair(vote->accepted, vote->view->epoch) != order->get_term()) {
     return;
   }
   const VoterMember voter{reply->sender, vote->incarnation};
   if (std::ranges::count(order->targets, voter, &RenewalOrder::Target::voter) == 0) return;
-  if (std::exchange(ballot_, order->ballot) != order->ballot) {
+  if (std::exchange(term_, order->get_term()) != order->get_term()) {
     echoes_.clear();
     grant_deadlines_.clear();
   }
@@ -63,7 +63,7 @@ TimePoint LeaseRenewer::send_requests(TimePoint now, const std::function<void(co
   if (now < due_time) return due_time;
   send_time_ = now;
   for (const auto& [voter, endpoint, echo, grant_duration] : order->targets) {
-    const auto own_echo = ballot_ == order->ballot ? echoes_.find(voter.id) : echoes_.end();
+    const auto own_echo = term_ == order->get_term() ? echoes_.find(voter.id) : echoes_.end();
     const Heartbeat request{.group = config_.group,
                             .sender = to_voter_id(config_.self.relay),
                             .destination = voter.id,

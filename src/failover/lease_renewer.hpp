@@ -29,6 +29,9 @@ struct RenewalOrder {
   TimePoint start_time;
   // No renewal extends the lease past this time, so a hung heartbeat thread loses the lease.
   TimePoint end_time;
+
+  // A ballot passes from an active to its successor, and can return. Grants count only within one epoch.
+  std::pair<Ballot, Epoch> get_term() const { return {ballot, view.epoch}; }
 };
 
 // Renews the lease on its own thread and sockets. A scheduling stall usually stops one CPU, and a crash stops all, so
@@ -58,12 +61,12 @@ class LeaseRenewer {
   Epoch epoch_{};
   TimePoint deadline_ = TimePoint::min();
   std::shared_ptr<const RenewalOrder> order_;
-  // What the renewal thread has obtained under the ballot and the voters of `order_`.
+  // What the renewal thread has obtained under the term and the voters of `order_`.
   TimePoint renewed_deadline_ = TimePoint::min();
 
-  // The rest belongs to the renewal thread, and the two maps to `ballot_`.
+  // The rest belongs to the renewal thread, and the two maps to `term_`.
   TimePoint send_time_ = TimePoint::min();
-  Ballot ballot_;
+  std::pair<Ballot, Epoch> term_;
   std::map<VoterId, TimePoint> echoes_;
   GrantDeadlines grant_deadlines_;
 };

@@ -14,9 +14,27 @@ constexpr Duration kMinSyncPollDelay = 100us;
 void Proposer::start_ballot(Founding founding) {
   highest_ballot_ = std::max(highest_ballot_, state_.voter.get_vote().promised);
   for (const auto& [id, link] : state_.links) highest_ballot_ = std::max(highest_ballot_, link.get_vote().promised);
-  highest_ballot_ = {highest_ballot_.generation + (founding == Founding::none ? 0 : 1), highest_ballot_.round + 1,
-                     state_.config.self.incarnation};
-  ballot_ = highest_ballot_;
+  set_ballot({highest_ballot_.generation + (founding == Founding::none ? 0 : 1), highest_ballot_.round + 1,
+              state_.config.self.incarnation},
+             founding);
+}
+
+void Proposer::inherit_ballot(bool is_active) {
+  const Vote& vote = state_.voter.get_vote();
+  if (ballot_ || !vote.view || vote.view->active != state_.config.self) return;
+  const bool is_current =
+      vote.view->epoch >= state_.hinted_epoch &&
+      (is_active ? vote.view == state_.view : vote.view->epoch > state_.view.value_or(View{}).epoch);
+  // A ballot has one view per sequence, so this relay never returns to one that it has abandoned.
+  const bool is_unused = vote.accepted >= std::max(highest_ballot_, vote.promised) &&
+                         std::pair(vote.accepted, vote.view->sequence) > last_proposal_;
+  if (!is_current || !is_unused || vote.view->feature_level < FeatureLevel::release_0_3_1) return;
+  set_ballot(vote.accepted, Founding::none);
+  propose_view(*vote.view);
+}
+
+void Proposer::set_ballot(Ballot ballot, Founding founding) {
+  ballot_ = highest_ballot_ = ballot;
   founding_ = founding;
   view_.reset();
   grant_deadlines_.clear();
@@ -63,6 +81,7 @@ void Proposer::propose_view(View view) {
     check_invariant(view_->journals.empty() || !view.journals.empty(), "only a founding empties the list of journals");
   }
   if (!view_ || !view_->voters.is_joint()) set_required_voters(view.voters);
+  last_proposal_ = {*ballot_, view.sequence};
   view_ = std::move(view);
   start_phase();
 }
@@ -84,7 +103,9 @@ void Proposer::handle_reply(VoterLink& link) {
     if (granted_duration_ == Duration::zero()) progress_time_ = state_.get_running_time();
   }
   if (!view_ || vote.promised != ballot_) return;
-  if (vote.accepted == ballot_ && vote.grant_duration > Duration::zero()) {
+  // After a restart, a voter keeps its grant for the active of its synced view.
+  const bool is_grant_holder = view_->active != state_.config.self || (vote.view && vote.view->epoch == view_->epoch);
+  if (vote.accepted == ballot_ && vote.grant_duration > Duration::zero() && is_grant_holder) {
     record_grant(link);
   } else if (vote.disk_state == DiskState::synced &&
              state_.now - link.get_request_time() < state_.config.timers.heartbeat_interval) {

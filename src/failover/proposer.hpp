@@ -16,6 +16,9 @@ class Proposer {
 
   // Begins phase 1. The lease of the previous ballot runs on.
   void start_ballot(Founding founding);
+  // Continues the ballot under which the previous active has proposed this relay as its successor, if this relay's
+  // voter has accepted that view. The previous active proposes nothing after it, and the successor saves two syncs.
+  void inherit_ballot(bool is_active);
   // Also ends the lease.
   void abandon_ballot();
   // Returns the register's value once phase 1 is complete, until a view is proposed.
@@ -37,6 +40,7 @@ class Proposer {
   std::optional<RenewalOrder> make_renewal_order() const;
 
  private:
+  void set_ballot(Ballot ballot, Founding founding);
   void start_phase();
   void set_required_voters(const VoterSets& voters);
   void record_grant(const VoterLink& link);
@@ -46,6 +50,8 @@ class Proposer {
   Founding founding_ = Founding::none;
   // The highest that this relay has used or seen.
   Ballot highest_ballot_;
+  // The ballot and the sequence of the last view that this relay has proposed.
+  std::pair<Ballot, std::uint64_t> last_proposal_;
   std::optional<View> view_;
   bool is_view_chosen_ = false;
   // When phase 1 began, or the view was proposed.

@@ -14,8 +14,8 @@ using failover::Vote;
 using port::check_system_call;
 using port::Descriptor;
 
-// The content of the file. It is overwritten in place, so a write needs one sync and no free space. A vote fits in the
-// first sector, which disks write atomically; the tag detects those that do not.
+// The content of the file. It is overwritten in place, so a write needs one sync and no free space. The vote of five
+// voters fits in the first sector, which disks write atomically; the tag detects those that do not.
 struct Page {
   boost::endian::little_uint64_t tag = 0;
   boost::endian::little_uint64_t size = 0;

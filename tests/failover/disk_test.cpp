@@ -23,6 +23,29 @@ TEST_P(SlowDiskTest, TakeoverCostsTwoSyncs) {
   EXPECT_EQ(chosen_view.cause, EpochCause::active_silent);
 }
 
+TEST_P(SlowDiskTest, ShutdownOfTheActiveCostsOneSync) {
+  get_coordinator(0).leave_group();
+  EXPECT_LT(measure_outage(500ms + 3 * GetParam()), 5ms + GetParam() + std::min<Duration>(GetParam() / 8, 3ms));
+  EXPECT_EQ(chosen_view.cause, EpochCause::switchover);
+}
+
+TEST_P(SlowDiskTest, OperatorsSwitchoverCostsOneSyncOrIsCancelled) {
+  const bool outlasts_held_frames = GetParam() >= 200ms;
+  // The role returns under the same ballot.
+  for (const int successor : {1, 0}) {
+    const int active = get_active_index();
+    ASSERT_TRUE(get_coordinator(active).start_switchover(static_cast<RelayId>(successor), get_local_time(active)));
+    const Duration outage = measure_outage();
+    if (outlasts_held_frames) {
+      EXPECT_EQ(outage, 0ms);
+      EXPECT_THAT(trace, HasSubstr("cause=votes_not_synced"));
+      return;
+    }
+    EXPECT_LT(outage, 5ms + GetParam() + std::min<Duration>(GetParam() / 8, 3ms));
+    EXPECT_EQ(get_active_index(), successor);
+  }
+}
+
 TEST_P(SlowDiskTest, ChangesOfStandbysAndVotersDoNotInterruptTheLease) {
   replace_disk(2);
   EXPECT_EQ(measure_outage(500ms + 8 * GetParam()), 0ms);
