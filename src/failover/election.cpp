@@ -73,9 +73,11 @@ void Election::seek_ballot(Duration delay) {
   yield_to_rival();
   const LinkPredicate is_unbound = [this](const VoterLink& link) { return would_promise(link); };
   // A voter that still grants a lease shows that the group has an active.
-  const bool is_forced = recovery_deadline_ && std::ranges::all_of(state_.links, [&](const auto& entry) {
-                           return !state_.is_writable(&entry.second) || is_unbound(entry.second);
-                         });
+  const bool is_forced =
+      recovery_deadline_ && std::ranges::all_of(state_.links, [&](const auto& entry) {
+        const VoterLink& link = entry.second;
+        return state_.is_writable(&link) ? is_unbound(link) : !state_.is_reachable(&link) || has_no_other_grant(link);
+      });
   // The pre-vote: a ballot that cannot succeed would only take voters away from the active.
   const std::optional<RegisterValue> value = read_register(state_, is_unbound, is_forced);
   if (!value) return eligibility_time_.reset();
@@ -105,10 +107,13 @@ void Election::yield_to_rival() {
 }
 
 bool Election::would_promise(const VoterLink& link) {
+  return state_.is_responsive(&link) && link.get_vote().disk_state == DiskState::synced && has_no_other_grant(link);
+}
+
+bool Election::has_no_other_grant(const VoterLink& link) {
   const VoteReply& vote = link.get_vote();
   const bool is_grant_holder = vote.view && vote.view->active == state_.config.self;
-  return state_.is_responsive(&link) && vote.disk_state == DiskState::synced &&
-         (is_grant_holder || state_.check_deadline(link.get_reply_time() + vote.remaining_grant_duration));
+  return is_grant_holder || state_.check_deadline(link.get_reply_time() + vote.remaining_grant_duration);
 }
 
 bool Election::detect_active_failure() {

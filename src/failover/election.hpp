@@ -38,6 +38,7 @@ class Election {
   // Gives another relay's new ballot time for its phase 2, or the two could outbid each other forever.
   void yield_to_rival();
   bool would_promise(const VoterLink& link);
+  bool has_no_other_grant(const VoterLink& link);
   bool detect_active_failure();
   bool has_stable_connectivity();
   // Lets a better candidate go first.

@@ -98,6 +98,16 @@ TEST_F(GroupTest, RecoveryFailsWhileAVoterGrantsALease) {
   EXPECT_THAT(trace, HasSubstr("a voter still grants a lease to another relay"));
 }
 
+TEST_F(GroupTest, RecoveryFailsWhileAVoterWithAFailedDiskGrantsALease) {
+  disks[4].is_full = true;
+  for (const int index : {0, 1, 3}) set_partitioned(2, index);
+  advance_time(2s);
+  ASSERT_EQ(get_coordinator(2).get_status().quorum.voters.at(4).stage, VoterStage::disk_failed);
+  ASSERT_TRUE(get_coordinator(2).recover_group(get_local_time(2)));
+  EXPECT_FALSE(is_service_interrupted());
+  EXPECT_THAT(trace, HasSubstr("a voter still grants a lease to another relay"));
+}
+
 TEST_F(GroupTest, RecoveryIsRefusedWhileThePeersHeartbeatsAreRefused) {
   edit_config = [](Config& config) { config.virtual_endpoints.first_port = 8192; };
   allows_witness_refusals = true;
