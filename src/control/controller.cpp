@@ -227,9 +227,10 @@ void Controller::step_down() {
   for (Transaction& transaction : std::exchange(uncommitted_transactions_, {})) {
     for (const PendingResponse& pending : transaction.responses) effects_.send_response(pending.request, redirect);
     release_dataplane_commands(transaction);
+    for (EndedCall& call : transaction.ended_calls)
+      uncommitted_ended_calls_.emplace_back(transaction.log_index, std::move(call));
   }
   uncommitted_response_count_ = 0;
-  inherited_ended_calls_.clear();
   repin_window_ = {};
   if (assignment_.role != Role::active) {
     report_event({.type = Event::Type::step_down, .cause = std::string(to_string(assignment_.cause))});

@@ -161,8 +161,9 @@ class Controller {
   TimePoint election_time_;
   // Of the last step that has loaded the journal.
   TimePoint load_time_ = TimePoint::min();
-  // By the entries that this relay has applied as a new active. Those commit only with the first entry of its epoch.
-  std::vector<EndedCall> inherited_ended_calls_;
+  // By the entries that this relay has applied as a new active, or left uncommitted as a former one. Each has the index
+  // whose commit confirms it.
+  std::deque<std::pair<replication::LogIndex, EndedCall>> uncommitted_ended_calls_;
   // When the data plane last became active.
   TimePoint activation_time_;
   std::unique_ptr<ActiveState> active_;

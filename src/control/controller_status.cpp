@@ -49,18 +49,24 @@ Status Controller::get_status() const {
 }
 
 void Controller::report_ended_calls(Transaction& transaction, bool is_on_active) {
+  const auto report_call = [&](EndedCall& call, bool is_own) {
+    call.clock = group_clock_;
+    call.is_on_active = is_own;
+    call.precedes_start = !is_own && group_clock_.origin + call.end_time <= load_time_;
+    effects_.report_call_end(std::move(call));
+  };
+  auto& uncommitted = uncommitted_ended_calls_;
+  if (transaction.resets_table) uncommitted.clear();
+  for (; !uncommitted.empty() && uncommitted.front().first <= replica_.get_commit_index(); uncommitted.pop_front())
+    report_call(uncommitted.front().second, /*is_own=*/false);
   // A joining relay is catching up, and has no statistics of these calls.
   if (assignment_.role == failover::Role::joining || replica_.is_loading()) return;
-  if (is_on_active) {
-    for (EndedCall& call : std::exchange(inherited_ended_calls_, {})) effects_.report_call_end(std::move(call));
-  }
-  const bool is_inherited = !is_on_active && assignment_.role == failover::Role::active;
   for (EndedCall& call : transaction.ended_calls) {
-    // The entry is from the journal, whose last ones are applied later, and the previous process has reported it.
-    if (group_clock_.origin + call.end_time <= load_time_) continue;
-    call.clock = group_clock_;
-    call.is_on_active = is_on_active;
-    is_inherited ? inherited_ended_calls_.push_back(std::move(call)) : effects_.report_call_end(std::move(call));
+    if (!is_on_active && assignment_.role == failover::Role::active) {
+      uncommitted.emplace_back(replica_.get_last_index(), std::move(call));
+    } else {
+      report_call(call, is_on_active);
+    }
   }
 }
 

@@ -20,6 +20,7 @@ struct EndedCall {
   // As in rules::Rule.
   Epoch creation_epoch{};
   Epoch end_epoch{};
+  rules::Revision end_revision = 0;
   // The last one, or empty.
   std::string engine_name;
   rules::EngineHistory engine_history;
@@ -28,6 +29,9 @@ struct EndedCall {
   // Of the reporting relay.
   GroupClock clock;
   bool is_on_active = false;
+  // It ended before this process loaded the journal. So it has no statistics, and an earlier process may have reported
+  // it.
+  bool precedes_start = false;
 };
 
 }  // namespace pomona::control

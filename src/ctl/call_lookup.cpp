@@ -20,7 +20,10 @@ json::value fetch_records(std::string_view id, ApiClient client) {
   }
 }
 
-bool is_from_active(const json::value& record) { return record.at("role") == "active"; }
+// The active's copy has the exact totals, and one that was written after a restart has none.
+std::pair<bool, bool> rank_record(const json::value& record) {
+  return {record.at("role") == "active", record.at("legs").at(0).as_object().contains("statistics")};
+}
 
 // Asks every relay, because each lacks the calls that ended while it was down, and those may have reused `id`.
 std::vector<Answer> collect_records(ApiClient client, std::string_view id) {
@@ -91,7 +94,7 @@ json::value find_call(const ClientOptions& options, std::string_view id) {
     errors += std::string_view(result->at("errors").as_string());
     for (const json::value& record : result->at("records").as_array()) {
       json::value& entry = records_by_key[std::string(record.at("key").as_string())];
-      if (entry.is_null() || is_from_active(record)) entry = record;
+      if (entry.is_null() || rank_record(record) > rank_record(entry)) entry = record;
     }
   }
   if (records_by_key.empty()) {

@@ -6,15 +6,16 @@ std::optional<CompletedCall> RecordAssembler::take_call(bool may_wait) {
   if (calls_.empty()) return std::nullopt;
   auto& [round, call] = calls_.front();
   const auto has_statistics = [&](const auto& leg) { return statistics_.contains({leg.slot, leg.ssrc}); };
-  if (may_wait && round_ < round + kMaxWaitRoundCount && calls_.size() <= kMaxWaitingCallCount &&
-      !std::ranges::all_of(call.legs, has_statistics)) {
+  if (may_wait && !call.precedes_start && round_ < round + kMaxWaitRoundCount &&
+      calls_.size() <= kMaxWaitingCallCount && !std::ranges::all_of(call.legs, has_statistics)) {
     return std::nullopt;
   }
   CompletedCall completed{std::move(call)};
   calls_.pop_front();
   for (const auto& [slot, ssrc, is_detached] : completed.end.legs) {
     completed.legs.push_back({.local = endpoints_.get_endpoint(slot), .ssrc = ssrc, .is_detached = is_detached});
-    if (auto entry = statistics_.extract({slot, ssrc})) completed.legs.back().statistics = entry.mapped().value;
+    const auto entry = statistics_.extract({slot, ssrc});
+    if (entry && !completed.end.precedes_start) completed.legs.back().statistics = entry.mapped().value;
   }
   return completed;
 }

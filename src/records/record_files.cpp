@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <boost/json/parse.hpp>
+#include <chrono>
 #include <fstream>
 #include <map>
 #include <set>
@@ -20,6 +21,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kFilePrefix = "calls-";
 constexpr std::string_view kLinesExtension = ".jsonl";
 constexpr std::string_view kIndexExtension = ".index";
+// Has the revision of the last appended record. It is hidden, so it stays when the segments are archived.
+constexpr std::string_view kRevisionFileName = ".revision";
 constexpr std::uint64_t kSegmentCount = 32;
 // An offset fits in an IndexEntry.
 constexpr std::uint64_t kMaxSegmentSize = 1 << 30;
@@ -92,6 +95,16 @@ port::Descriptor open_file(const fs::path& path) {
       port::check_system_call(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0640), "open " + path.string()));
 }
 
+// Returns no descriptor if the lines of the segment `number` have been removed, and then removes its index too.
+port::Descriptor reopen_lines(const fs::path& directory, std::uint64_t number) {
+  const fs::path path = get_path(directory, number, kLinesExtension);
+  port::Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (file.get() >= 0) return file;
+  if (errno != ENOENT) port::check_system_call(-1, "open " + path.string());
+  fs::remove(get_path(directory, number, kIndexExtension));
+  return file;
+}
+
 // Returns the size of the whole lines of `file`.
 off_t find_end_of_lines(const port::Descriptor& file) {
   std::array<char, 4096> buffer;
@@ -136,11 +149,11 @@ std::set<std::uint32_t> find_offsets(const fs::path& path, std::string_view call
   return offsets;
 }
 
-bool is_record_of(std::string_view line, std::string_view call_id) {
+bool has_member(std::string_view line, std::string_view name, std::string_view value) {
   boost::json::error_code error;
   const boost::json::value record = boost::json::parse(line, error);
-  const boost::json::value* id = record.is_object() ? record.get_object().if_contains("id") : nullptr;
-  return id != nullptr && id->is_string() && id->get_string() == call_id;
+  const boost::json::value* member = record.is_object() ? record.get_object().if_contains(name) : nullptr;
+  return member != nullptr && member->is_string() && member->get_string() == value;
 }
 
 }  // namespace
@@ -149,10 +162,14 @@ std::size_t append_records(const FileConfig& config, std::span<const Record> rec
   const std::uint64_t segment_size = std::min(config.max_size / kSegmentCount, kMaxSegmentSize);
   fs::create_directories(config.directory);
   const Segments segments = list_segments(config.directory);
-  auto [number, size] = segments.empty() ? std::pair<std::uint64_t, std::uint64_t>(1, 0)
-                                         : std::pair<std::uint64_t, std::uint64_t>(*segments.rbegin());
-  if (size >= segment_size) {
-    ++number;
+  std::uint64_t number = segments.empty() ? 0 : segments.rbegin()->first;
+  std::uint64_t size = segments.empty() ? 0 : segments.rbegin()->second;
+  port::Descriptor last_file = reopen_lines(config.directory, number);
+  const bool is_new = last_file.get() < 0 || size >= segment_size;
+  if (is_new) {
+    // An archive may have any name that is no longer listed.
+    const auto time = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
+    number = std::max<std::uint64_t>(number + 1, time.time_since_epoch().count());
     size = 0;
   }
   std::string lines;
@@ -166,7 +183,8 @@ std::size_t append_records(const FileConfig& config, std::span<const Record> rec
   remove_old_segments(config, segments, number, get_added_size());
 
   const port::Descriptor index = open_file(get_path(config.directory, number, kIndexExtension));
-  const port::Descriptor file = open_file(get_path(config.directory, number, kLinesExtension));
+  const port::Descriptor file =
+      is_new ? open_file(get_path(config.directory, number, kLinesExtension)) : std::move(last_file);
   const off_t offset = find_end_of_lines(file);
   for (IndexEntry& entry : entries) entry.offset += offset;
   const off_t index_size = lseek(index.get(), 0, SEEK_END);
@@ -175,19 +193,35 @@ std::size_t append_records(const FileConfig& config, std::span<const Record> rec
   write_tail(file, offset, std::as_bytes(std::span(lines)));
   // Starts the writeback. Otherwise 30 s of records would reach the disk at once, and delay the journal's syncs.
   sync_file_range(file.get(), offset, 0, SYNC_FILE_RANGE_WRITE);
+  // The lines are written, and is_repeated finds them while they remain, so a failure here drops no record.
+  const port::Descriptor revision_file(
+      open((config.directory / kRevisionFileName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0640));
+  const std::string revision = fmt::format("{:20}\n", records[entries.size() - 1].revision);
+  std::ignore = write(revision_file.get(), revision.data(), revision.size());
   return entries.size();
 }
 
-std::vector<std::string> find_records(const fs::path& directory, std::string_view call_id) {
+bool is_repeated(const fs::path& directory, const Record& record) {
+  if (record.repeated_key.empty()) return false;
+  std::uint64_t last_revision = 0;
+  std::ifstream(directory / kRevisionFileName) >> last_revision;
+  if (record.revision <= last_revision) return true;
+  // The revision lags after a crash or a power loss, and release 0.3.0 has stored none.
+  return std::ranges::any_of(find_records(directory, record.call_id, /*max_segment_count=*/2),
+                             [&](const std::string& line) { return has_member(line, "key", record.repeated_key); });
+}
+
+std::vector<std::string> find_records(const fs::path& directory, std::string_view call_id,
+                                      std::size_t max_segment_count) {
   std::vector<std::string> records;
   if (!fs::exists(directory)) return records;
   const Segments segments = list_segments(directory);
-  for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
+  for (auto segment = segments.rbegin(); segment != segments.rend() && max_segment_count-- > 0; ++segment) {
     const std::set<std::uint32_t> offsets = find_offsets(get_path(directory, segment->first, kIndexExtension), call_id);
     for (auto offset = offsets.rbegin(); offset != offsets.rend(); ++offset) {
       std::ifstream file(get_path(directory, segment->first, kLinesExtension), std::ios::binary);
       std::string line;
-      if (!std::getline(file.seekg(*offset), line) || !is_record_of(line, call_id)) continue;
+      if (!std::getline(file.seekg(*offset), line) || !has_member(line, "id", call_id)) continue;
       records.push_back(std::move(line));
       if (records.size() == kMaxFoundRecordCount) return records;
     }

@@ -189,6 +189,11 @@ std::string format_statistics(const CallQuality& quality, int leg_index, const d
   return json.get_text();
 }
 
+std::string format_key(const control::EndedCall& end, const Origin& origin) {
+  return fmt::format("{:x}-{:x}-{:x}", to_underlying(origin.group), to_underlying(end.legs[0].slot),
+                     end.creation_time.count());
+}
+
 std::string format_record(const CompletedCall& completed, const proto::Call& call, const Origin& origin,
                           WallTime end_time) {
   const auto& [end, legs] = completed;
@@ -200,8 +205,7 @@ std::string format_record(const CompletedCall& completed, const proto::Call& cal
   JsonWriter json;
   json.open_container("", '{');
   json.add_string("id", call.id());
-  json.add_string("key", fmt::format("{:x}-{:x}-{:x}", to_underlying(origin.group), to_underlying(end.legs[0].slot),
-                                     end.creation_time.count()));
+  json.add_string("key", format_key(end, origin));
   json.add_integer("group", to_underlying(origin.group));
   json.add_string("relay", origin.relay_name);
   json.add_string("role", end.is_on_active ? "active" : "standby");

@@ -25,4 +25,7 @@ std::string format_statistics(const CallQuality& quality, int leg_index, const d
 std::string format_record(const CompletedCall& completed, const proto::Call& call, const Origin& origin,
                           WallTime end_time);
 
+// Returns the record's "key".
+std::string format_key(const control::EndedCall& end, const Origin& origin);
+
 }  // namespace pomona::records

@@ -13,11 +13,11 @@ void RecordStore::run(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     condition_.wait_for(lock, stop_token, kWriteInterval, [&] { return !lookups_.empty(); });
     is_last = stop_token.stop_requested();
-    const std::vector<Record> records = std::exchange(records_, {});
+    std::vector<Record> records = std::exchange(records_, {});
     const std::vector<Lookup> lookups = std::exchange(lookups_, {});
     const std::size_t size = queued_size_;
     lock.unlock();
-    write_records(records);
+    write_records(std::move(records));
     queued_size_ -= size;
     for (const Lookup& lookup : lookups) lookup.send_response(answer_lookup(lookup.call_id));
   }
@@ -48,8 +48,14 @@ void RecordStore::add_lookup(Lookup lookup) {
   condition_.notify_one();
 }
 
-void RecordStore::write_records(std::span<const Record> records) {
+void RecordStore::write_records(std::vector<Record> batch) {
+  std::span<const Record> records = batch;
   try {
+    std::vector<Record> new_records;
+    for (Record& record : batch) {
+      if (!is_repeated(config_.directory, record)) new_records.push_back(std::move(record));
+    }
+    records = batch = std::move(new_records);
     while (!records.empty()) {
       const std::size_t count = append_records(config_, records);
       written_count_ += count;

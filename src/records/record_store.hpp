@@ -38,7 +38,7 @@ class RecordStore {
   std::uint64_t get_dropped_count() const { return dropped_count_; }
 
  private:
-  void write_records(std::span<const Record> records);
+  void write_records(std::vector<Record> batch);
   control::Response answer_lookup(const std::string& call_id) const;
 
   const FileConfig config_;

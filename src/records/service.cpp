@@ -69,7 +69,7 @@ void Service::report_call(const CompletedCall& completed) {
   check_invariant(call->ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "a rule holds a Call");
   const TimePoint now = Clock::now();
   const WallTime end_time = std::chrono::system_clock::now() - (end.clock.to_group_time(now) - end.end_time);
-  Record record{call->id(), format_record(completed, *call, origin_, end_time)};
+  Record record{call->id(), format_record(completed, *call, origin_, end_time), end.end_revision};
   if (end.is_on_active) {
     links_.publish_event({.type = control::Event::Type::call_ended,
                           .epoch = end.end_epoch,
@@ -80,6 +80,7 @@ void Service::report_call(const CompletedCall& completed) {
     const std::lock_guard lock(sbc_mutex_);
     sbc_quality_.add_call(*call, completed.legs, now);
   }
+  if (end.precedes_start) record.repeated_key = format_key(end, origin_);
   store_.add_record(std::move(record));
 }
 

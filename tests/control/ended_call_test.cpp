@@ -62,16 +62,47 @@ TEST_F(EndedCallTest, SuccessorReportsAnErasureWhoseCommitItWasNotTold) {
   EXPECT_EQ(relays[1]->ended_calls[0].end_epoch, relays[1]->ended_calls[0].creation_epoch);
 }
 
-TEST_F(EndedCallTest, ErasureFromTheJournalIsNotReportedAgain) {
+TEST_F(EndedCallTest, ErasureFromTheJournalIsReportedAsOneThatMayBeRepeated) {
   create_call(describe_call("a", 1000), 0);
   create_call(describe_call("b", 2000), 0);
   execute_request(DeleteCall{"a"});
   // No journal says that this one is committed.
   submit_request(DeleteCall{"b"});
   wait_until([&] { return relays[0]->ended_calls.size() == 2; });
+  const rules::Revision last_revision = relays[0]->ended_calls[1].end_revision;
+  EXPECT_LT(relays[0]->ended_calls[0].end_revision, last_revision);
   restart_relays();
   advance_time(100ms);
-  for (const auto& relay : relays) EXPECT_THAT(relay->ended_calls, IsEmpty());
+  ASSERT_THAT(relays[0]->ended_calls, testing::Not(IsEmpty()));
+  EXPECT_EQ(relays[0]->ended_calls.back().end_revision, last_revision);
+  for (const auto& relay : relays) {
+    for (const EndedCall& call : relay->ended_calls) EXPECT_TRUE(call.precedes_start && !call.is_on_active);
+  }
+}
+
+TEST_F(EndedCallTest, ErasureThatCommitsOnlyAfterARestartIsReported) {
+  create_call(describe_call("a", 1000), 0);
+  relays[1]->is_running = relays[2]->is_running = false;
+  submit_request(DeleteCall{"a"});
+  advance_time(10ms);
+  ASSERT_THAT(relays[0]->ended_calls, IsEmpty());
+  restart_relays();
+  advance_time(100ms);
+  ASSERT_THAT(list_calls(), IsEmpty());
+  EXPECT_EQ(relays[0]->ended_calls.size(), 1U);
+}
+
+TEST_F(EndedCallTest, ErasureThatCommitsOnlyInTheActivesNextEpochIsReported) {
+  create_call(describe_call("a", 1000), 0);
+  relays[1]->is_running = relays[2]->is_running = false;
+  submit_request(DeleteCall{"a"});
+  advance_time(10ms);
+  start_epoch(0);
+  wait_until_serving();
+  advance_time(100ms);
+  ASSERT_THAT(list_calls(), IsEmpty());
+  ASSERT_EQ(relays[0]->ended_calls.size(), 1U);
+  EXPECT_FALSE(relays[0]->ended_calls[0].precedes_start);
 }
 
 TEST_F(EndedCallTest, RefusedSetupIsNotReported) {

@@ -7,6 +7,8 @@
 
 #include <boost/json.hpp>
 #include <csignal>
+#include <set>
+#include <thread>
 
 #include "tests/support/temporary_directory.hpp"
 
@@ -35,18 +37,24 @@ class RecordFiles : public testing::Test {
     return numbers;
   }
 
+  fs::path get_first_path(const char* extension = ".jsonl") const {
+    std::set<fs::path> paths;
+    for (const auto& entry : fs::directory_iterator(config.directory)) {
+      if (entry.path().extension() == extension) paths.insert(entry.path());
+    }
+    return paths.empty() ? fs::path() : *paths.begin();
+  }
+
   // Throws unless every line is JSON.
   std::size_t count_lines() {
     std::size_t count = 0;
-    std::ifstream file(first_path);
+    std::ifstream file(get_first_path());
     for (std::string line; std::getline(file, line); ++count) boost::json::parse(line);
     return count;
   }
 
   test::TemporaryDirectory directory;
   FileConfig config{directory.get_path() / "records", 1 << 20};
-  fs::path first_path = config.directory / "calls-0000000001.jsonl";
-  fs::path first_index_path = config.directory / "calls-0000000001.index";
 };
 
 TEST_F(RecordFiles, FindsTheNewestRecordsOfAnIdentifierInAllSegments) {
@@ -83,6 +91,8 @@ TEST_F(RecordFiles, ContinuesAfterACrashAtAnyPointOfAWrite) {
     for (const std::size_t missing_index_size : {0, 3}) {
       fs::remove_all(config.directory);
       append_all({make_record("a", 1), make_record("b", 2), make_record("c", 3)});
+      const fs::path first_path = get_first_path();
+      const fs::path first_index_path = get_first_path(".index");
       fs::resize_file(first_path, fs::file_size(first_path) - missing_size);
       fs::resize_file(first_index_path, fs::file_size(first_index_path) - missing_index_size);
       append_all({make_record("d", 4), make_record("c", 5)});
@@ -125,6 +135,7 @@ TEST_F(RecordFiles, LeavesATenthOfASmallFileSystemFree) {
   // Removing the other segments would not free enough space, so they stay.
   fs::remove_all(config.directory);
   append_all(std::vector(40, make_record("a")));
+  const fs::path first_path = get_first_path();
   const fs::path filler_path = directory.write_file("filler", std::string(get_free_size(), 'x'));
   EXPECT_THROW(append_all({make_record("b")}), std::runtime_error);
   EXPECT_TRUE(fs::exists(first_path));
@@ -134,10 +145,26 @@ TEST_F(RecordFiles, LeavesATenthOfASmallFileSystemFree) {
   umount2(directory.get_path().c_str(), MNT_DETACH);
 }
 
+TEST_F(RecordFiles, NeverReusesTheNameOfARemovedFile) {
+  fs::create_directories(config.directory);
+  const fs::path earlier_path = directory.write_file("records/calls-0000000001.jsonl", "");
+  append_all({make_record("a")});
+  EXPECT_GT(fs::file_size(earlier_path), 0U) << "a segment of release 0.3.0 is continued";
+  for (const bool removes_directory : {false, false, true, true}) {
+    const fs::path path = get_first_path();
+    fs::remove_all(removes_directory ? config.directory : path);
+    // Less than the interval between two writes.
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    append_all({make_record("a")});
+    EXPECT_GT(get_first_path(), path);
+    EXPECT_EQ(get_first_path(".index").stem(), get_first_path().stem());
+  }
+}
+
 TEST_F(RecordFiles, ContinuesAfterAnOperatorHasRemovedFiles) {
-  for (const fs::path& path : {first_path, first_index_path, config.directory}) {
+  for (const char* extension : {".jsonl", ".index", static_cast<const char*>(nullptr)}) {
     append_all({make_record("a", 1)});
-    fs::remove_all(path);
+    fs::remove_all(extension != nullptr ? get_first_path(extension) : config.directory);
     append_all({make_record("b", 2)});
     EXPECT_THAT(find_numbers("a"), IsEmpty());
     EXPECT_THAT(find_numbers("b"), ElementsAre(2));

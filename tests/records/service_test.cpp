@@ -97,6 +97,34 @@ TEST_F(RecordService, EveryRelayStoresARecordAndOnlyTheActiveReportsIt) {
   EXPECT_EQ(service.get_counters().sbcs.begin()->second.received.stream_count, 1U);
 }
 
+TEST_F(RecordService, CallFromTheJournalGetsALineOnlyIfItHasNone) {
+  const auto report_call = [&](const std::string& id, std::uint32_t slot, bool precedes_start) {
+    control::EndedCall call = make_ended_call(make_example_call(id), slot);
+    call.end_revision = slot;
+    call.is_on_active = false;
+    call.precedes_start = precedes_start;
+    final_statistics.push_item(make_statistics(slot, 11));
+    final_statistics.push_item(make_statistics(slot + 1, 12));
+    service.add_call(std::move(call));
+    return start_lookup(id).get().message;
+  };
+  const std::string first = report_call("a", 2, /*precedes_start=*/false);
+  EXPECT_THAT(first, HasSubstr("statistics"));
+  EXPECT_EQ(report_call("a", 2, /*precedes_start=*/true), first);
+  // As after release 0.3.0 or a power loss.
+  ASSERT_TRUE(remove(directory.get_path() / ".revision"));
+  EXPECT_EQ(report_call("a", 2, /*precedes_start=*/true), first);
+  report_call("a", 4, /*precedes_start=*/true);
+  const std::vector<std::string> lines = find_records(directory.get_path(), "a");
+  ASSERT_EQ(lines.size(), 2U);
+  EXPECT_THAT(lines[0], testing::Not(HasSubstr("statistics")));
+  // A billing job archives the lines.
+  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
+    if (entry.path().extension() == ".jsonl") remove(entry.path());
+  }
+  EXPECT_THAT(report_call("a", 4, /*precedes_start=*/true), HasSubstr("has no record"));
+}
+
 TEST_F(RecordService, WritesWaitingCallsWhenItStops) {
   service.add_call(make_ended_call(make_example_call("a")));
   assembler_thread = {};

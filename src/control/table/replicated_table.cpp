@@ -169,6 +169,7 @@ void ReplicatedTable::reset_state() {
   sbc_limiter_.clear_calls();
   previous_endpoints_.clear();
   transaction_.dataplane_commands.assign(1, dataplane::ClearAll{});
+  transaction_.resets_table = true;
 }
 
 Result<> ReplicatedTable::restore_chunk(std::string_view chunk) {
@@ -298,6 +299,7 @@ void ReplicatedTable::handle_call_end(const rules::Rule& rule, proto::EndCause c
                                                       .end_time = time,
                                                       .creation_epoch = Epoch{rule.creation_epoch},
                                                       .end_epoch = rules::get_epoch(table_->get_revision()),
+                                                      .end_revision = table_->get_revision(),
                                                       .engine_history = rule.engine_history,
                                                       .recordings = rule.recordings});
   for (const rules::Leg& leg : rule.legs) call.legs.push_back({leg.slot, leg.ssrc, leg.is_detached});

@@ -89,6 +89,8 @@ struct Transaction {
   std::vector<PendingResponse> responses;
   std::vector<PendingEvent> events;
   std::vector<EndedCall> ended_calls;
+  // A snapshot replaces the table, and may undo uncommitted entries.
+  bool resets_table = false;
   // What the entry takes of the RepinWindow.
   std::size_t repin_batch_size = 0;
 };
