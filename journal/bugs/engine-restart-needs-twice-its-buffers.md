@@ -10,4 +10,4 @@
 
 **Cost.** Only in that case, the start waits for the recording disk.
 
-**Test.** `FileWriterTest.SuccessorStartsWhereOnlyOneRingFits`.
+**Test.** `SmallVolumeTest.SuccessorStartsWhereOnlyOneRingFits`.

@@ -80,9 +80,11 @@ void export_recording(const json::value& call, const ExportOptions& options) {
   const auto is_recent = [](const fs::path& path) {
     return fs::last_write_time(path) + kWriteDelay > fs::file_time_type::clock::now();
   };
-  const std::optional<absl::Time> end_time = find_end_time(call);
+  std::optional<absl::Time> end_time = find_end_time(call);
   if (std::ranges::any_of(paths, is_recent) || !end_time || *end_time + absl::FromChrono(kWriteDelay) > absl::Now())
     std::this_thread::sleep_for(kWriteDelay);
+  // The last part of a stopped recording must be finished, although the call goes on.
+  if (!end_time && call.at("service").at("record") == false) end_time = absl::Now();
 
   // With "=", a client's text cannot be taken for an option.
   std::vector<std::string> arguments{

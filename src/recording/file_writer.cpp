@@ -190,11 +190,12 @@ void FileWriter::write_files(bool is_last) {
   std::atomic_thread_fence(std::memory_order_acquire);
   // Each file of these writes was requested before, so it is created before them.
   const std::uint64_t end = ring_.get_end();
+  const Result<> reserve_status = audio::check_recording_space(directory_, 0);
   for (const auto& [name, run] : collect_runs(ring_, end)) {
     create_requested_files();
     const auto entry = created_files_.find(name);
     if (entry == created_files_.end() || std::ranges::all_of(run.pieces, &Bytes::empty)) continue;
-    const Result<> result = write_run(directory_ / name, run, 0);
+    const Result<> result = reserve_status ? write_run(directory_ / name, run, 0) : reserve_status;
     disk_.request_sync();
     if (result) continue;
     if (const std::shared_ptr<File> file = created_files_.extract(entry).mapped().lock()) {

@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "common/disk_reserve.hpp"
 #include "common/keyed_hash.hpp"
 #include "common/result.hpp"
 #include "common/text.hpp"
@@ -26,8 +27,6 @@ constexpr std::string_view kRevisionFileName = ".revision";
 constexpr std::uint64_t kSegmentCount = 32;
 // An offset fits in an IndexEntry.
 constexpr std::uint64_t kMaxSegmentSize = 1 << 30;
-// The vote file and the journal usually share the file system.
-constexpr std::uint64_t kMaxReserveSize = 1 << 30;
 
 // It is written before its line, so every line has one. It may name a line that was never written, or another one.
 struct IndexEntry {
@@ -73,7 +72,7 @@ void remove_old_segments(const FileConfig& config, const Segments& segments, std
     if (number != current_number) removable_size += size;
   }
   const fs::space_info space = fs::space(config.directory);
-  const std::uint64_t required_size = std::min(space.capacity / 10, kMaxReserveSize) + added_size;
+  const std::uint64_t required_size = compute_disk_reserve(space) + added_size;
   if (space.available + removable_size < required_size) {
     throw std::runtime_error(
         fmt::format("the file system has {} bytes free, and records need {}", space.available, required_size));

@@ -209,18 +209,36 @@ TEST_F(FileWriterTest, SuccessorEndsAFileThatHadNothingBuffered) {
   EXPECT_TRUE(recording::is_deletion(to_bytes(packets[0].second)));
 }
 
-TEST_F(FileWriterTest, SuccessorStartsWhereOnlyOneRingFits) {
-  if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "needs permission to create a mount namespace";
-  const std::filesystem::path runtime_directory = directory.get_path() / "run";
-  create_directory(runtime_directory);
-  ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
-  ASSERT_EQ(mount("tmpfs", runtime_directory.c_str(), "tmpfs", 0, "size=200k"), 0);
-  recording::WriteRing(runtime_directory / "a.ring", kCapacity).append_write("call", 0, 1, [](std::uint8_t* output) {
+class SmallVolumeTest : public FileWriterTest {
+ protected:
+  void SetUp() override {
+    if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "needs permission to create a mount namespace";
+    create_directory(volume);
+    ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+    ASSERT_EQ(mount("tmpfs", volume.c_str(), "tmpfs", 0, "size=200k"), 0);
+  }
+  void TearDown() override { umount2(volume.c_str(), MNT_DETACH); }
+
+  const std::filesystem::path volume = directory.get_path() / "volume";
+};
+
+TEST_F(SmallVolumeTest, WriterLeavesTheReserveToOtherPrograms) {
+  recording::SharedDisk small_disk(volume);
+  recording::FileWriter writer(small_disk, ring_path, kCapacity, {});
+  const auto file = writer.create_file("call", to_bytes("h"), now);
+  ASSERT_TRUE(wait_until([&] { return read_file("volume/call") == "h"; }));
+  directory.write_file("volume/other", std::string(space(volume).available - (16 << 10), 'x'));
+  append_text(writer, *file, std::string(8 << 10, 'a'));
+  ASSERT_TRUE(wait_until([&] { return writer.get_status(*file, now).has_failed || read_file("volume/call") != "h"; }));
+  EXPECT_EQ(space(volume).available, 16U << 10);
+}
+
+TEST_F(SmallVolumeTest, SuccessorStartsWhereOnlyOneRingFits) {
+  recording::WriteRing(volume / "a.ring", kCapacity).append_write("call", 0, 1, [](std::uint8_t* output) {
     *output = 'a';
   });
-  EXPECT_NO_THROW(recording::Recorder({directory.get_path(), runtime_directory, 1, kCapacity}));
+  EXPECT_NO_THROW(recording::Recorder({directory.get_path(), volume, 1, kCapacity}));
   EXPECT_EQ(read_file("call"), "a");
-  umount2(runtime_directory.c_str(), MNT_DETACH);
 }
 
 TEST_F(FileWriterTest, ReservesSpaceForTheFilesOfOtherWriters) {

@@ -2,6 +2,7 @@
 
 import array
 import json
+import random
 import shutil
 import subprocess
 import wave
@@ -9,14 +10,18 @@ from pathlib import Path
 
 import pytest
 
+import test_engine_known_issues
 from lab import Cluster
 from ng_client import NgCall, describe_formats
 from rtp import Format, RtpSource, exchange_packets
+from test_engines import create_call
 from test_operations import query_ctl, run_ctl
 
 PCMU, PCMA = Format(0, "PCMU"), Format(8, "PCMA")
 PACKET_COUNT = 120
 METADATA = '--allow-missing agent="7" $(x)'
+with_native_engine = pytest.mark.parametrize("shared_cluster", ["native"], indirect=True)
+cluster, recording_volume = test_engine_known_issues.cluster, test_engine_known_issues.recording_volume
 
 
 def read_blocks(path: Path) -> list[list[int]]:
@@ -71,3 +76,67 @@ def test_export_joins_the_parts_after_both_crashes_and_the_hang_up(
     assert read_blocks(tmp_path / "b.wav")[0][0] > rising[0]
     run_ctl(cluster, f"recordings export --directory {tmp_path}/copies {call.call_id} {tmp_path}/b.wav")
     assert (tmp_path / "b.wav").read_bytes() == (tmp_path / "a.wav").read_bytes()
+
+
+def read_levels(path: Path) -> list[bytes]:
+    """Returns each channel in the steps of PCMU near zero."""
+    with wave.open(str(path)) as file:
+        samples = array.array("h", file.readframes(file.getnframes()))
+    return [bytes(sample // 8 for sample in samples[channel::2]) for channel in range(2)]
+
+
+def make_random_audio(generator: random.Random, packet_count: int) -> RtpSource:
+    """Returns talkspurts of unique packets, with the levels 1 to 15."""
+    source = RtpSource(ssrc=generator.getrandbits(32))
+    for _ in range(packet_count):
+        source.add_audio(PCMU, 20, bytes(0xFF - generator.randint(1, 15) for _ in range(160)))
+        if generator.random() < 0.02:
+            source.advance_time(20 * generator.randint(1, 20), PCMU.clock_rate)
+    return source
+
+
+@with_native_engine
+def test_every_export_of_a_random_load_has_what_was_forwarded_and_nothing_else(
+        cluster: Cluster, tmp_path: Path) -> None:
+    generator = random.Random(1)
+    calls = [create_call(cluster, {"type": "bridge", "record": True}, "PCMU", "PCMU") for _ in range(6)]
+    schedules = {endpoint: make_random_audio(generator, 220).packets for _, parties in calls for endpoint in parties}
+    due_times = {packet.payload: packet.time_s for packets in schedules.values() for packet in packets}
+    received = exchange_packets(schedules, [
+        (0.5, lambda: cluster.apply_fault("pause", "engine:0", "--duration-s", "0.8")),
+        (1.8, lambda: cluster.apply_fault("restart", "engine:1", "--duration-s", "0.3")),
+        (2.8, lambda: cluster.apply_fault("restart", "active", "--duration-s", "0.3")),
+        (3.8, lambda: run_ctl(cluster, "engines drain engine-2 --wait"))])
+    run_ctl(cluster, "engines resume engine-2")
+    run_ctl(cluster, "wait --standbys 2 --engines 3")
+    for call, _ in calls:
+        cluster.call_api("DELETE", f"/v1/calls/{call['id']}")
+    for call, parties in calls:
+        run_ctl(cluster, f"recordings export {call['id']} {tmp_path}/a.wav")
+        for channel, sender, peer in zip(read_levels(tmp_path / "a.wav"), parties, reversed(parties)):
+            positions = {packet.payload: position for packet in schedules[sender]
+                         if (position := channel.find(bytes(0xFF - code for code in packet.payload))) >= 0}
+            assert received[peer] and {packet.payload for packet in received[peer]} <= positions.keys()
+            assert len(channel) - channel.count(0) == 160 * len(positions)
+            assert len({position - round(8000 * due_times[payload]) for payload, position in positions.items()}) == 1
+
+
+@with_native_engine
+def test_export_fails_until_a_stalled_disk_has_the_stopped_recording(
+        cluster: Cluster, recording_volume: Path, tmp_path: Path) -> None:
+    call = NgCall(cluster)
+    call.send_sdp("offer", "ab", describe_formats(PCMU), "record-call")
+    call.send_sdp("answer", "ab", describe_formats(PCMU))
+    command = f"recordings export {call.call_id} {tmp_path}/a.wav"
+    subprocess.run(["fsfreeze", "--freeze", recording_volume], check=True)
+    try:
+        source = make_random_audio(random.Random(1), 10)
+        received = exchange_packets({call.parties["a"]: source.packets, call.parties["b"]: []})[call.parties["b"]]
+        call.send_command("stop recording", {})
+        assert "its engine has not written" in run_ctl(cluster, command, 1)
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", recording_volume], check=True)
+    run_ctl(cluster, command)
+    call.send_command("delete", {})
+    channel = read_levels(tmp_path / "a.wav")[0]
+    assert len(channel) - channel.count(0) >= 160 * len(received) > 0
