@@ -21,6 +21,8 @@ struct EndedCall {
   Epoch creation_epoch{};
   Epoch end_epoch{};
   rules::Revision end_revision = 0;
+  // Those between the two that had no active.
+  std::uint32_t skipped_epoch_count = 0;
   // The last one, or empty.
   std::string engine_name;
   rules::EngineHistory engine_history;

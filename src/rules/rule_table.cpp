@@ -115,8 +115,7 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kRebuildFreeSlots:
       return;
     case proto::Command::kSetRevision:
-      revision_ = command.set_revision();
-      return;
+      return set_revision(command.set_revision());
     case proto::Command::kSetClockState:
       clock_offset_ = GroupTime(command.set_clock_state().offset_us());
       return;
@@ -394,6 +393,21 @@ Rule& RuleTable::modify_rule(LegSlot slot) {
   check_invariant(rule != nullptr, "a command names a slot that is in use");
   for (Snapshot* snapshot : snapshots_) snapshot->save_slot(rule->get_first_slot());
   return *rule;
+}
+
+void RuleTable::set_revision(Revision revision) {
+  constexpr std::size_t kMaxServedEpochCount = 256;
+  revision_ = revision;
+  const Epoch epoch = get_epoch(revision);
+  if (epoch <= (served_epochs_.empty() ? Epoch{} : served_epochs_.back())) return;
+  if (served_epochs_.size() == kMaxServedEpochCount) served_epochs_.erase(served_epochs_.begin());
+  served_epochs_.push_back(epoch);
+}
+
+std::uint32_t RuleTable::count_skipped_epochs(Epoch first_epoch) const {
+  const auto first = std::ranges::lower_bound(served_epochs_, first_epoch);
+  if (first == served_epochs_.end()) return 0;
+  return to_underlying(served_epochs_.back()) - to_underlying(*first) - static_cast<std::uint32_t>(served_epochs_.end() - first - 1);
 }
 
 void RuleTable::add_to_indexes(Rule& rule) {

@@ -105,6 +105,8 @@ class RuleTable {
   std::uint64_t get_packet_rate() const { return packet_rate_; }
   // Returns the revision of the last command.
   Revision get_revision() const { return revision_; }
+  // Returns how many epochs after `first_epoch` are known to have had no active.
+  std::uint32_t count_skipped_epochs(Epoch first_epoch) const;
   // Returns the group time minus the coordinator's clock.
   GroupTime get_clock_offset() const { return clock_offset_; }
   // Returns the group time of the last log entry, or 0 if it is unknown. apply_batch sets it too.
@@ -154,12 +156,15 @@ class RuleTable {
 
   // Lets running snapshots save the rule in `slot`, and returns it for modification.
   Rule& modify_rule(LegSlot slot);
+  void set_revision(Revision revision);
   void add_to_indexes(Rule& rule);
   void remove_from_indexes(const Rule& rule);
   CallSet& get_call_set(const Rule& rule);
 
   TableConfig config_;
   Revision revision_ = 0;
+  // The latest epochs that had an active, in ascending order.
+  std::vector<Epoch> served_epochs_;
   GroupTime clock_offset_{};
   GroupTime entry_time_{};
   // All legs of a call point to the same rule.

@@ -27,6 +27,7 @@ Snapshot::Snapshot(RuleTable& table)
   }
   header_chunk_ = batch.SerializeAsString();
   batch.Clear();
+  for (const Epoch epoch : table.served_epochs_) batch.add_commands()->set_set_revision(get_first_revision(epoch));
   batch.add_commands()->set_set_revision(table.revision_);
   batch.set_group_time_us(table.entry_time_.count());
   trailer_chunk_ = batch.SerializeAsString();

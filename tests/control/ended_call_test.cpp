@@ -48,6 +48,26 @@ TEST_F(EndedCallTest, EveryRelayReportsItOnceWithItsWholeHistory) {
   }
 }
 
+TEST_F(EndedCallTest, EpochWithoutAnActiveIsNoTakeover) {
+  create_call(describe_call("a", 1000), 0);
+  relays[1]->is_running = false;
+  start_epoch(1, {0, 2});
+  start_epoch(2, {0});
+  wait_until_serving();
+  // This relay gets the call from a snapshot.
+  start_relay_with_empty_disk(1);
+  set_standbys({0, 1});
+  advance_time(100ms);
+  execute_request(DeleteCall{"a"});
+  advance_time(100ms);
+  for (const auto& relay : relays) {
+    ASSERT_EQ(relay->ended_calls.size(), 1U);
+    const EndedCall& call = relay->ended_calls[0];
+    EXPECT_EQ(to_underlying(call.end_epoch) - to_underlying(call.creation_epoch), 2U);
+    EXPECT_EQ(call.skipped_epoch_count, 1U);
+  }
+}
+
 TEST_F(EndedCallTest, SuccessorReportsAnErasureWhoseCommitItWasNotTold) {
   create_call(describe_call("a", 1000), 0);
   submit_request(DeleteCall{"a"});

@@ -44,7 +44,8 @@ inline control::EndedCall make_ended_call(const proto::Call& call, std::uint32_t
           .creation_time = 1000s,
           .end_time = 1060s,
           .creation_epoch = Epoch{2},
-          .end_epoch = Epoch{3},
+          .end_epoch = Epoch{259},
+          .skipped_epoch_count = 256,
           .engine_name = "engine-1",
           .engine_history = {{1020s, "engine-0", true, 1, 1}},
           .is_on_active = true};

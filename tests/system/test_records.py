@@ -88,14 +88,16 @@ def test_record_shows_loss_in_one_direction_after_crashes(start_cluster: Callabl
         end_dialog(caller, callee)
         log_path = cluster.state_directory / "logs/kamailio.log"
         wait_until(lambda: "MOS: " in log_path.read_text(), "Kamailio has logged its variables")
-        takeover_count = cluster.get_status()["epoch"] - first_epoch
+        epoch_count = cluster.get_status()["epoch"] - first_epoch
 
     # The relay that ended the call crashes too, and loses nothing but its memory.
     cluster.wait_for_standbys()
     cluster.apply_fault("restart", "active", "--duration-s", "0.3")
     cluster.wait_for_standbys()
     record = query_ctl(cluster, f"calls show {caller.call_id}")
-    assert (record["role"], record["cause"], record["takeover_count"]) == ("active", "ng_delete", takeover_count)
+    assert (record["role"], record["cause"]) == ("active", "ng_delete")
+    # An epoch may end before its active has served.
+    assert 1 <= (takeover_count := record["takeover_count"]) <= epoch_count
     # A stall of the host can add a re-pin, or a takeover during the audio. That omits up to 120 ms and its outage.
     max_missing_count = (takeover_count - 1) * (120 + 500) // 20
     previous_engines = record.get("previous_engines", [])

@@ -300,6 +300,7 @@ void ReplicatedTable::handle_call_end(const rules::Rule& rule, proto::EndCause c
                                                       .creation_epoch = Epoch{rule.creation_epoch},
                                                       .end_epoch = rules::get_epoch(table_->get_revision()),
                                                       .end_revision = table_->get_revision(),
+.skipped_epoch_count = table_->count_skipped_epochs(Epoch{rule.creation_epoch}),
                                                       .engine_history = rule.engine_history,
                                                       .recordings = rule.recordings});
   for (const rules::Leg& leg : rule.legs) call.legs.push_back({leg.slot, leg.ssrc, leg.is_detached});
