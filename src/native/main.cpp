@@ -29,7 +29,8 @@ CLI::App* add_export_command(CLI::App& app, recording::ExportRequest& request) {
       ->capture_default_str();
   command->add_option("--title", request.title, "Stored in the file");
   command->add_option("--comment", request.comment, "Stored in the file");
-  command->add_option("--end-time-ms", request.end_time_ms, "The Unix time by which the recording had ended, if it has");
+  command->add_option("--end-time-ms", request.end_time_ms,
+                      "The Unix time by which the recording had ended, if it has");
   command->add_flag("--allow-missing", request.allows_missing_audio,
                     "Leave silence for a part or codec that cannot be read");
   command->add_option("file", request.output_path, "The WAV file to write")->required();

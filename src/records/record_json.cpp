@@ -128,7 +128,8 @@ void add_legs(JsonWriter& json, const proto::Call& call, const LegRecords& legs,
 
 void add_failovers(JsonWriter& json, const control::EndedCall& end, WallTime group_time_origin) {
   if (end.creation_epoch != Epoch{} && end.creation_epoch <= end.end_epoch) {
-    json.add_integer("takeover_count", to_underlying(end.end_epoch) - to_underlying(end.creation_epoch) - end.skipped_epoch_count);
+    json.add_integer("takeover_count",
+                     to_underlying(end.end_epoch) - to_underlying(end.creation_epoch) - end.skipped_epoch_count);
   }
   json.add_integer("engine_failure_count", end.engine_history.empty() ? 0 : end.engine_history.front().failure_count);
   json.add_string("engine", end.engine_name);

@@ -407,7 +407,8 @@ void RuleTable::set_revision(Revision revision) {
 std::uint32_t RuleTable::count_skipped_epochs(Epoch first_epoch) const {
   const auto first = std::ranges::lower_bound(served_epochs_, first_epoch);
   if (first == served_epochs_.end()) return 0;
-  return to_underlying(served_epochs_.back()) - to_underlying(*first) - static_cast<std::uint32_t>(served_epochs_.end() - first - 1);
+  return to_underlying(served_epochs_.back()) - to_underlying(*first) -
+         static_cast<std::uint32_t>(served_epochs_.end() - first - 1);
 }
 
 void RuleTable::add_to_indexes(Rule& rule) {

@@ -292,17 +292,17 @@ void ReplicatedTable::handle_rule_erasure(const rules::Rule& rule) {
 }
 
 void ReplicatedTable::handle_call_end(const rules::Rule& rule, proto::EndCause cause, GroupTime time) {
-  EndedCall& call =
-      transaction_.ended_calls.emplace_back(EndedCall{.call = rule.call,
-                                                      .cause = cause,
-                                                      .creation_time = rule.creation_time,
-                                                      .end_time = time,
-                                                      .creation_epoch = Epoch{rule.creation_epoch},
-                                                      .end_epoch = rules::get_epoch(table_->get_revision()),
-                                                      .end_revision = table_->get_revision(),
-.skipped_epoch_count = table_->count_skipped_epochs(Epoch{rule.creation_epoch}),
-                                                      .engine_history = rule.engine_history,
-                                                      .recordings = rule.recordings});
+  EndedCall& call = transaction_.ended_calls.emplace_back(
+      EndedCall{.call = rule.call,
+                .cause = cause,
+                .creation_time = rule.creation_time,
+                .end_time = time,
+                .creation_epoch = Epoch{rule.creation_epoch},
+                .end_epoch = rules::get_epoch(table_->get_revision()),
+                .end_revision = table_->get_revision(),
+                .skipped_epoch_count = table_->count_skipped_epochs(Epoch{rule.creation_epoch}),
+                .engine_history = rule.engine_history,
+                .recordings = rule.recordings});
   for (const rules::Leg& leg : rule.legs) call.legs.push_back({leg.slot, leg.ssrc, leg.is_detached});
   if (rule.pin.is_set()) call.engine_name = table_->get_engine(rule.pin.engine).record.name();
 }
