@@ -80,9 +80,10 @@ void FollowerSet::demote_follower(FollowerState& follower) {
 
 bool FollowerSet::can_follow(const VoterLink& link) const {
   if (link.address.id == state_.get_own_id() || link.get_process().incarnation == Incarnation{}) return false;
+  // Responses may need the syncs of any voter of the view, even a retired one.
+  const bool is_needed = state_.view->voters.contains(link.address.id) || !is_retired(state_, link);
   return state_.view->has_journal(link.address.id, link.get_journal().id) ||
-         (state_.is_reachable(&link) &&
-          (needs_journal_ || (!is_retired(state_, link) && !link.get_relay_state().is_leaving)));
+         (state_.is_reachable(&link) && (needs_journal_ || (is_needed && !link.get_relay_state().is_leaving)));
 }
 
 bool FollowerSet::can_require(const FollowerState& follower) {
