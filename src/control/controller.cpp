@@ -256,7 +256,7 @@ void Controller::start_serving(TimePoint now) {
   advance_time(now);
   active_ = std::make_unique<ActiveState>(*this);
   active_->inherits_direct_calls = get_table().get_direct_call_count() > 0;
-  state_.continue_group_time(assignment_.may_lack_commits ? OutageMonitor::kMaxUnloggedTime : GroupTime{});
+  active_->outages.continue_group_time(assignment_);
   state_.advance_revision(rules::get_first_revision(assignment_.epoch));
   active_->claims.apply_config(assignment_.feature_level);
   // Other groups learn of a grant or a revocation at its commit, and may have acknowledged a call that relies on it.

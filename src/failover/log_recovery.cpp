@@ -128,6 +128,8 @@ bool LogRecovery::has_reported(const VoterLink* link) const {
 void LogRecovery::complete_recovery() {
   ClockTracker& tracker = state_.clock_tracker;
   if (source_ || !tracker.is_valid()) tracker.set_clock(state_.journal_clock.value_or(tracker.get_clock()));
+  // Heartbeats carry only a positive time. A wall clock that is years behind gives none, and the log makes up the rest.
+  if (tracker.get_clock().to_group_time(state_.now) < 0s) tracker.set_clock({state_.now});
   source_.reset();
   is_waiting_ = false;
   journal_ = state_.voter.get_journal().id;

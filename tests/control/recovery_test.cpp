@@ -479,6 +479,19 @@ TEST_F(RecoveryTest, GroupTimeDoesNotStepBackWithTheWallClock) {
   EXPECT_EQ(get_active().clock, clock);
 }
 
+TEST_F(RecoveryTest, WallClockThatIsFarAheadEndsNoTombstoneAndCountsAsALongOutage) {
+  create_call(describe_held_call("held", 2000), 0);
+  ASSERT_EQ(execute_request(DeleteCall{"a"}).outcome, Outcome::ok);
+  const GroupTime last_time = get_active().clock.to_group_time(now);
+  lose_power(/*clock_step=*/1h);
+  EXPECT_NEAR(get_active().clock.to_group_time(now) / 1ms, last_time / 1ms, 250);
+  EXPECT_TRUE(get_leg("b").awaits_source);
+  EXPECT_FALSE(get_leg("held").awaits_source);
+  advance_time(6s);
+  replace_active(1);
+  EXPECT_EQ(execute_request(CreateCall{describe_call("a", 1000)}).outcome, Outcome::deleted);
+}
+
 TEST_F(RecoveryTest, RequestWaitsForTheLogAndIsRefusedWithoutIt) {
   witness->is_running = get_active().is_running = false;
   start_relay_with_empty_disk(1);

@@ -116,6 +116,19 @@ TEST_F(JournalTest, PowerLossOfEveryVoterStartsFromTheNewestDiskCopy) {
   EXPECT_LT(get_clock_error(), 2ms);
 }
 
+TEST_F(JournalTest, GroupTimeSurvivesATakeoverAfterABootWithAWallClockThatIsYearsBehind) {
+  for (int index = 0; index < get_node_count(); ++index) kill_node(index);
+  wall_clock_step = -std::chrono::years(50);
+  for (int index = 0; index < get_node_count(); ++index) reboot_node(index);
+  wait_until_serving();
+  advance_time(1s);
+  const int index = get_active_index();
+  const GroupTime time = get_group_time(index);
+  kill_node(index);
+  wait_until([&] { return get_active_index() != index && is_serving(get_active_index()); });
+  EXPECT_LT(abs(get_group_time(get_active_index()) - time), 500ms);
+}
+
 // Witness 4 may have synced an acknowledged entry together with the two voters whose copies are damaged.
 TEST_F(JournalTest, UnlistedVoterIsAwaitedOnlyWithoutAQuorumOfIntactDiskCopies) {
   for (const int damaged_count : {1, 2}) {
@@ -159,6 +172,21 @@ TEST_F(JournalTest, JointViewLastsUntilAQuorumOfTheNewVotersHasSynced) {
   advance_time(200ms);
   EXPECT_FALSE(chosen_view.voters.is_joint());
   EXPECT_EQ(chosen_view.voters.current.size(), 3U);
+}
+
+TEST_F(JournalTest, JointViewGetsTheSyncsOfUnlistedVotersThatAreBeingRemoved) {
+  for (const int index : {1, 2}) journals.at(index).sync_error = "Input/output error";
+  for (const int index : {0, 1, 2}) {
+    for (const int witness : {3, 4}) set_voter_configured(index, witness, false);
+  }
+  advance_time(500ms);
+  ASSERT_TRUE(chosen_view.voters.is_joint());
+  // Their new journals are not listed, and the old ones are evicted.
+  for (const int witness : {3, 4}) reboot_node(witness);
+  advance_time(500ms);
+  journals.at(1).sync_error.clear();
+  advance_time(500ms);
+  EXPECT_FALSE(chosen_view.voters.is_joint());
 }
 
 class SilentJournalTest : public JournalTest {

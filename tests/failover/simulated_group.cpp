@@ -65,7 +65,7 @@ replication::Config SimulatedGroup::make_replication_config(int index, Member se
           .catch_up_retention_size = 30'000,
           .journal_storage = &journals.at(index),
           .journal = {.min_compaction_size = 20'000, .compaction_interval = 300ms},
-          .read_wall_clock_offset = [this, index] { return get_wall_clock_offset(index); }};
+          .read_wall_clock_offset = [this, index] { return get_wall_clock_offset(index) + wall_clock_step; }};
 }
 
 void SimulatedGroup::follow_log(const FollowOrder& order) {

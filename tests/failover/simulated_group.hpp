@@ -164,6 +164,8 @@ class SimulatedGroup : private Witness::Storage {
   // Without those that were lost together with every listed journal.
   std::vector<std::string> acknowledged;
   std::size_t lost_value_count = 0;
+  // Added to every wall clock as the journals read it.
+  Duration wall_clock_step{};
   // An operator has given up the silent voters, whose journals may be intact.
   bool allows_loss = false;
   std::string violation;

@@ -2,6 +2,20 @@
 
 namespace pomona::control {
 
+// After a reboot, the wall clock supplies the duration of the outage. A wrong one must not make a stream's counters
+// step back or wrap around, or end the tombstones.
+void OutageMonitor::continue_group_time(const failover::Assignment& assignment) {
+  // At 100 packets per second, the step of the sequence numbers stays below 2^15.
+  constexpr GroupTime kMaxPlausibleOutage = 5min;
+  const rules::RuleTable& table = state_.get_table();
+  if (!assignment.may_lack_commits) return state_.continue_group_time(0s, GroupTime::max());
+  // A log that lacks changes may have ended long before the outage began.
+  const GroupTime max_outage = assignment.may_lack_changes ? GroupTime::max() : kMaxPlausibleOutage;
+  const GroupTime outage = state_.get_time() - table.get_entry_time();
+  is_outage_duration_unknown_ = outage < -kMaxUnloggedTime || outage > max_outage;
+  state_.continue_group_time(table.get_call_count() > 0 ? kMaxUnloggedTime : 0s, max_outage);
+}
+
 void OutageMonitor::begin_epoch(bool has_lost_changes, FeatureLevel feature_level) {
   feature_level_ = feature_level;
   const rules::Revision first_revision = state_.get_table().get_revision();
@@ -9,6 +23,7 @@ void OutageMonitor::begin_epoch(bool has_lost_changes, FeatureLevel feature_leve
   // An active of an earlier release appends nothing while it is idle.
   service_time_ = feature_level >= FeatureLevel::release_0_3 && entry_time > 0s ? entry_time : state_.get_time();
   if (has_lost_changes) suspend_legs(/*includes_silent_legs=*/true);
+  if (is_outage_duration_unknown_) suspend_legs(/*includes_silent_legs=*/false);
   check_outage_duration();
   if (state_.get_table().get_revision() != first_revision) activation_revision_ = state_.get_table().get_revision();
 }

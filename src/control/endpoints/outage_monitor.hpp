@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/table/replicated_table.hpp"
+#include "failover/assignment.hpp"
 
 namespace pomona::control {
 
@@ -15,6 +16,8 @@ class OutageMonitor {
 
   OutageMonitor(const Config& config, ReplicatedTable& state) : config_(config), state_(state) {}
 
+  // Call it once, before the epoch's first command. No entry then has an earlier time than its predecessor.
+  void continue_group_time(const failover::Assignment& assignment);
   // Call it once, before finish_round. With `has_lost_changes`, every leg waits.
   void begin_epoch(bool has_lost_changes, FeatureLevel feature_level);
   void finish_round(bool has_lease);
@@ -32,6 +35,8 @@ class OutageMonitor {
   // When the group last answered requests, or when the legs were last suspended.
   GroupTime service_time_{};
   rules::Revision activation_revision_ = 0;
+  // The group time does not show how long the outage before this epoch has lasted.
+  bool is_outage_duration_unknown_ = false;
 };
 
 }  // namespace pomona::control

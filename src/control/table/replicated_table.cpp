@@ -132,13 +132,11 @@ void ReplicatedTable::advance_revision(rules::Revision minimum) {
   execute_command([&](proto::Command& command) { command.set_set_revision(revision); });
 }
 
-void ReplicatedTable::continue_group_time(GroupTime unlogged_time) {
-  // Only the streams of calls need the margin.
-  const GroupTime min_time = table_->get_entry_time() + (table_->get_call_count() > 0 ? unlogged_time : 0s);
-  const GroupTime lag = min_time - time_;
-  if (lag <= 0s) return;
-  advance_time(min_time);
-  const GroupTime offset = table_->get_clock_offset() + lag;
+void ReplicatedTable::continue_group_time(GroupTime min_outage, GroupTime max_outage) {
+  const GroupTime outage = time_ - table_->get_entry_time();
+  if (outage >= min_outage && outage <= max_outage) return;
+  advance_time(table_->get_entry_time() + min_outage);
+  const GroupTime offset = table_->get_clock_offset() + min_outage - outage;
   execute_command([&](proto::Command& command) { command.mutable_set_clock_state()->set_offset_us(offset.count()); });
 }
 

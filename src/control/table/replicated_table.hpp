@@ -44,9 +44,8 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   void put_engine(const proto::EngineRecord& record);
   // Gives the table a new revision, which is at least `minimum`.
   void advance_revision(rules::Revision minimum = 0);
-  // Advances the group clock, if necessary, so that no entry has an earlier time than its predecessor. Streams may
-  // have been sent for `unlogged_time` after the last entry.
-  void continue_group_time(GroupTime unlogged_time);
+  // Sets the group clock to `min_outage` after the last entry, unless it is between that and `max_outage` after it.
+  void continue_group_time(GroupTime min_outage, GroupTime max_outage);
 
   std::size_t get_command_count() const { return command_count_; }
   // Whoever executes commands for any number of inputs or calls must start another entry once this is true. What one
