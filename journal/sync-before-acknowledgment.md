@@ -27,3 +27,25 @@ Release 0.3.0 answered once every listed voter had the change in its tmpfs, and 
 
 One window remains. After `ctl recover` or a founding has lost changes, the journals may still have their flags, and the entries that mute the legs take one sync. A total power loss within that sync starts without the muting.
 Holding the first commit for that sync would close it, but a majority with full disks would then have no audio at all.
+
+A voter whose `state_directory` is missing or on a tmpfs still counts toward the quorum. Refusing it was planned, but the lab and many tests run that way, and a group of them would refuse every setup.
+
+## Cost
+
+Three relays, two witnesses, two engines and a Python client shared four cores, which were saturated in every run by other work too. All five state directories were on one virtual disk with ext4, so five
+journals compete for it, and the figures overstate the cost on separate hosts with the same disk. Calls came over HTTP, and the runs alternated. Times are p50 / p99 / maximum in ms.
+
+| Release | Steal | Direct setup, 200/s | Setup on an engine, 200/s | Pipelined setups/s | 20 clients, 62,000 calls or more | Their setups/s, of 2,000 |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 0.0% | 0.79 / 3.0 / 4.3 | 1.46 / 6.5 / 14 | 26,831 | 4.0 / 24 / 62 | 1,987 |
+| 0.3.0 | 0.0% | 1.39 / 5.0 / 7.2 | 2.13 / 7.7 / 8.0 | 15,913 | 6.9 / 22 / 46 | 1,964 |
+| 0.3.0 | 0.0% | 0.88 / 2.9 / 5.6 | 1.67 / 4.0 / 4.6 | 24,583 | 3.5 / 17 / 44 | 1,986 |
+| With syncs | 0.1% | 2.17 / 6.6 / 10 | 3.92 / 7.4 / 24 | 18,507 | 8.6 / 39 / 84 | 1,775 |
+| With syncs | 0.9% | 3.13 / 9.1 / 13 | 5.26 / 14 / 26 | 17,089 | 10.3 / 58 / 186 | 1,402 |
+| With syncs | 0.0% | 2.06 / 6.2 / 22 | 3.46 / 8.0 / 28 | 21,460 | 8.1 / 26 / 52 | 1,902 |
+| With syncs, not counted | 3.3% | 1.96 / 6.6 / 8.2 | 4.59 / 9.6 / 55 | 22,562 | 9.0 / 30 / 84 | 1,706 |
+
+By the medians, a direct setup takes 1.3 ms longer, one on an engine 2.3 ms, and the pipelined rate falls by a quarter. Each of the 20 clients waits for its response, so their rate follows the latency.
+The output of one further run of 0.3.0 was lost. The new build also had the round's other fixes up to then.
+
+Not tried: preallocating the copy, which saved a third of each sync in a microbenchmark, and syncing the next file less often during a compaction.
