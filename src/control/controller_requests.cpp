@@ -102,6 +102,11 @@ std::optional<Response> Controller::find_durability_refusal() const {
   const replication::Journal* journal = replica_.get_journal();
   std::string error = journal != nullptr ? journal->get_save_error() : "";
   if (error.empty() && replica_.is_sync_overdue()) error = describe_sync_failure();
+  // A voter whose snapshot does not fit confirms nothing, and so no teardown could make it smaller.
+  if (error.empty() && journal != nullptr && get_table().get_stored_size() > journal->get_status().total_size / 2) {
+    error =
+        fmt::format("the calls take half of the {} MiB of runtime_directory", journal->get_status().total_size >> 20);
+  }
   if (error.empty()) return std::nullopt;
   return Response{Outcome::overloaded, "the journal cannot be saved: " + error};
 }

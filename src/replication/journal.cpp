@@ -125,11 +125,7 @@ LogIndex Journal::write_entries(const ReplicaState& state, bool is_active) {
     storage_.publish_version({written_version_, end}, current_->size);
     return end.index;
   }
-  if (current_ && is_active) {
-    storage_.remove_file(File::current);
-    current_.reset();
-    status_.file_size = 0;
-  }
+  if (current_ && is_active) remove_current_file();
   return current_ ? current_->find_match(state.log).value_or(0) : 0;
 }
 
@@ -176,7 +172,16 @@ bool Journal::is_file_large() const {
          std::max<std::uint64_t>(config_.min_compaction_size, current_->snapshot_size / 2);
 }
 
+bool Journal::is_blocking_compaction(const Log& log) const {
+  return current_ && has_failed() && !has_compaction_finished_ && (is_file_large() || !current_->find_match(log)) &&
+         storage_.get_synced_version().number == written_version_;
+}
+
 TimePoint Journal::compact_file(const ReplicaState& state, TimePoint now) {
+  if (now >= total_size_time_ + 1s) {
+    total_size_time_ = now;
+    status_.total_size = storage_.read_total_size();
+  }
   if (state.is_restoring) return TimePoint::max();
   const bool needs_repair = !current_ || !current_->find_match(state.log) || has_failed();
   if (!snapshot_) {
@@ -184,6 +189,9 @@ TimePoint Journal::compact_file(const ReplicaState& state, TimePoint now) {
     const Duration interval = needs_repair ? kRepairInterval : config_.compaction_interval;
     if (compaction_time_ && now < *compaction_time_ + interval) return *compaction_time_ + interval;
     compaction_time_ = now;
+    // A restart before the next file is complete loads the disk copy, under a new identifier.
+    if (is_blocking_compaction(state.log)) remove_current_file();
+    has_compaction_finished_ = false;
     begin_snapshot({state.log.get_term_end(state.applied_index).term, state.applied_index});
     if (next_ && write_log_changes(File::next, *next_, state)) {
       snapshot_ = state.state_machine.create_snapshot();
@@ -226,6 +234,7 @@ void Journal::finish_snapshot() {
     current_->metadata = metadata_;
     status_.write_error.clear();
     ++status_.compaction_count;
+    has_compaction_finished_ = true;
   }
   remove_next_file();
   // The next write_entries publishes the new file, or finds that the previous one cannot follow.
@@ -236,6 +245,12 @@ void Journal::append_to_next_file(const JournalRecord& record) {
   if (!next_) return;
   append_journal_record(record, buffer_);
   if (!write_buffer(File::next, *next_)) remove_next_file();
+}
+
+void Journal::remove_current_file() {
+  storage_.remove_file(File::current);
+  current_.reset();
+  status_.file_size = 0;
 }
 
 void Journal::remove_next_file() {

@@ -20,6 +20,8 @@ struct JournalStatus {
   // Of the last write or compaction, unless a later one has made up for it.
   std::string write_error;
   std::uint64_t file_size = 0;
+  // Of the runtime directory's file system, as of at most a second ago.
+  std::uint64_t total_size = UINT64_MAX;
   std::uint64_t compaction_count = 0;
 };
 
@@ -88,6 +90,9 @@ class Journal {
   bool check_result(const Result<>& result);
   void append_to_next_file(const JournalRecord& record);
   void remove_next_file();
+  void remove_current_file();
+  // Returns whether only the removal of the current file can make room for the next one, and loses nothing.
+  bool is_blocking_compaction(const Log& log) const;
   bool is_file_large() const;
 
   JournalStorage& storage_;
@@ -107,6 +112,8 @@ class Journal {
   TimePoint chunk_time_ = TimePoint::min();
   // When the last compaction began.
   std::optional<TimePoint> compaction_time_;
+  bool has_compaction_finished_ = true;
+  TimePoint total_size_time_ = TimePoint::min();
   std::string buffer_;
 
   // As write_entries has last seen them.

@@ -30,6 +30,8 @@ class JournalStorage {
   virtual Result<std::string_view> read_disk_copy() = 0;
   virtual void release_content() = 0;
 
+  // Returns the size of the file system of the runtime files, in bytes.
+  virtual std::uint64_t read_total_size() const = 0;
   // Creates an empty file, which replaces any earlier next file.
   virtual Result<> create_next_file() = 0;
   // `file` exists. After an error, any part of `bytes` may have been written.

@@ -19,6 +19,12 @@ LegEndpoints list_released_endpoints(const LegEndpoints& previous, const Leg& le
   return released;
 }
 
+std::uint64_t estimate_stored_size(const Rule& rule) {
+  // Its slot, SSRC and flags, and the mapping that it gets with its first packet.
+  constexpr std::size_t kLegSize = 24 + EncodedMapping::static_capacity;
+  return rule.call.get_bytes().size() + rule.legs.size() * kLegSize;
+}
+
 }  // namespace
 
 std::uint64_t compute_tombstone_key(std::string_view id) {
@@ -412,6 +418,7 @@ std::uint32_t RuleTable::count_skipped_epochs(Epoch first_epoch) const {
 }
 
 void RuleTable::add_to_indexes(Rule& rule) {
+  stored_size_ += estimate_stored_size(rule);
   rules_by_id_.insert_rule(rule);
   packet_rate_ += compute_packet_rate(rule.legs, rule.is_direct());
   get_call_set(rule).add_rule(rule);
@@ -424,6 +431,7 @@ void RuleTable::add_to_indexes(Rule& rule) {
 }
 
 void RuleTable::remove_from_indexes(const Rule& rule) {
+  stored_size_ -= estimate_stored_size(rule);
   rules_by_id_.erase_rule(rule);
   packet_rate_ -= compute_packet_rate(rule.legs, rule.is_direct());
   get_call_set(rule).remove_rule(rule);

@@ -101,6 +101,8 @@ class RuleTable {
   void prefetch_erasure(const Rule& rule) const;
 
   std::size_t get_call_count() const { return call_count_; }
+  // Returns about how many bytes the calls take in a snapshot.
+  std::uint64_t get_stored_size() const { return stored_size_; }
   // Returns the sum of compute_packet_rate for all calls.
   std::uint64_t get_packet_rate() const { return packet_rate_; }
   // Returns the revision of the last command.
@@ -177,6 +179,7 @@ class RuleTable {
   absl::btree_set<LegSlot> pending_legs_;
   std::size_t call_count_ = 0;
   std::uint64_t packet_rate_ = 0;
+  std::uint64_t stored_size_ = 0;
   SlotAllocator slots_;
   TombstoneSet tombstones_;
   GroupTime tombstone_expiry_limit_ = GroupTime::max();

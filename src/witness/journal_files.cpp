@@ -115,6 +115,13 @@ Result<std::string_view> JournalFiles::read_disk_copy() {
   });
 }
 
+std::uint64_t JournalFiles::read_total_size() const {
+  struct statfs status {};
+  // A tmpfs without a limit has no blocks.
+  const bool has_limit = stamp_ && fstatfs(stamp_->get(), &status) == 0 && status.f_blocks > 0;
+  return has_limit ? status.f_blocks * status.f_frsize : UINT64_MAX;
+}
+
 Result<> JournalFiles::create_next_file() {
   remove_file(File::next);
   return catch_file_error([&] {

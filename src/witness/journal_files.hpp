@@ -20,6 +20,7 @@ class JournalFiles final : public replication::JournalStorage {
   Result<std::string_view> read_disk_copy() override;
   void release_content() override { content_.reset(); }
 
+  std::uint64_t read_total_size() const override;
   Result<> create_next_file() override;
   Result<> write_file(File file, std::uint64_t offset, std::string_view bytes) override;
   Result<> replace_current_file() override;

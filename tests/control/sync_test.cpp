@@ -97,6 +97,19 @@ TEST_F(SyncTest, NewActiveCountsOnlyTheSyncsOfItsOwnEntries) {
   EXPECT_NE(get_active().progress.synced_voters, std::nullopt);
 }
 
+TEST_F(SyncTest, SetupsAreRefusedWhileTheCallsTakeHalfOfTheRuntimeDirectory) {
+  journals[0].total_size = 8000;
+  advance_time(1100ms);
+  proto::Call call = describe_call("large", 2000);
+  call.set_signaling_state(std::string(4000, 'x'));
+  ASSERT_EQ(execute_request(CreateCall{call}).outcome, Outcome::ok);
+  const Response refusal = execute_request(CreateCall{describe_call("b", 2002)});
+  EXPECT_EQ(refusal.outcome, Outcome::overloaded);
+  EXPECT_THAT(refusal.message, HasSubstr("runtime_directory"));
+  ASSERT_EQ(execute_request(DeleteCall{"large"}).outcome, Outcome::ok);
+  measure_setup("c", 2004);
+}
+
 TEST_F(SyncTest, StepDownRedirectsTheUnsyncedResponses) {
   hang_disks({0, 1});
   const RequestId request = submit_request(SetEngineDraining{"2", true});

@@ -240,6 +240,22 @@ TEST_F(JournalTest, FollowerWithoutSpaceConfirmsNothingNewUntilThereIsSome) {
   EXPECT_THAT(voter->list_values(), ElementsAre("x", "y", "z"));
 }
 
+TEST_F(JournalTest, FollowerThatHasFilledItsDirectoryReplacesItsFileOnceTheDiskCopyHasIt) {
+  storage.capacity = 10'000;
+  while (!voter->journal.has_failed()) append_committed_values(1);
+  voter->finish_compaction();
+  EXPECT_TRUE(voter->journal.has_failed());
+  EXPECT_TRUE(storage.get_file(File::current));
+
+  storage.sync_disk_copy();
+  voter->finish_compaction();
+  EXPECT_FALSE(voter->journal.has_failed());
+  const std::vector<std::string> values = voter->list_values();
+  restart_process();
+  EXPECT_EQ(get_status().id, first_id);
+  EXPECT_EQ(voter->list_values(), values);
+}
+
 TEST_F(JournalTest, FileDoesNotFollowALogThatUndoesItsCommittedEntries) {
   append_committed_values(3);
   storage.capacity = 0;

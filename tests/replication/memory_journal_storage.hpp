@@ -57,6 +57,8 @@ class MemoryJournalStorage final : public JournalStorage {
   Result<std::string_view> read_disk_copy() override { return disk_copy; }
   void release_content() override {}
 
+  std::uint64_t read_total_size() const override { return total_size; }
+
   Result<> create_next_file() override {
     get_file(File::next).emplace();
     return {};
@@ -98,6 +100,8 @@ class MemoryJournalStorage final : public JournalStorage {
 
   // Of both runtime files together, in bytes.
   std::size_t capacity = std::numeric_limits<std::size_t>::max();
+  // With the space that other programs use.
+  std::uint64_t total_size = UINT64_MAX;
   bool is_current_file_foreign = false;
   std::string disk_copy;
   // What the preamble of the disk copy had before the last sync.
