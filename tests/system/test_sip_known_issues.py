@@ -131,6 +131,34 @@ def refuse_reinvite_of_second_accepted_fork(cluster: Cluster, caller: Phone, cal
     caller.send_request("ACK")
 
 
+# It comes first, so that the shared lab does not run beside its own.
+@known_issue("the worker that reads the connection probes the dead group with a call's command")
+def test_group_that_is_down_does_not_delay_a_tcp_trunk(start_cluster: Callable[..., Cluster]) -> None:
+    fleet = start_cluster(FLEET_SCENARIO, has_client=True)
+    add_sbc_addresses(fleet)
+    proxy_address = fleet.description["client_address"]
+    config_path = write_fleet_config(fleet, "0,1")
+    listen_line = f"listen=tcp:{proxy_address}:{PROXY_PORT}"
+    config_path.write_text(config_path.read_text().replace("disable_tcp=yes", listen_line))
+    with run_kamailio(fleet, config_path=config_path), open_socket(
+            f"/run/netns/{fleet.client_namespace}", socket.AF_INET, socket.SOCK_STREAM) as trunk:
+        trunk.connect((proxy_address, PROXY_PORT))
+        first_call, second_call, healthy_call = (connect_call_on_group(fleet, group, *HOME_0_ADDRESSES)
+                                                 for group in (1, 1, 0))
+        for index in range(3):
+            fleet.apply_fault("kill", f"relay:{index}", "--group", "1")
+        end_dialog(*first_call)
+        # The script now knows that group 1 is down, and sends it no command for 2 s.
+        time.sleep(2)
+        start_time = time.monotonic()
+        for caller, _ in (second_call, healthy_call):
+            caller.socket = trunk
+            caller.send_request("BYE")
+        wait_until(lambda: is_received(healthy_call[1], "BYE "), "the BYE of group 0's call is forwarded")
+        delay_s = time.monotonic() - start_time
+        check_promise(delay_s < 1, f"the BYE of group 0's call took {delay_s:.1f} s")
+
+
 @pytest.mark.parametrize("shared_cluster", ["direct-xdp"], indirect=True)
 class TestOneGroup:
     @pytest.fixture
@@ -184,30 +212,3 @@ class TestOneGroup:
         callee.receive_request("INVITE")
         callee.send_response(200, callee.make_sdp())
         check_promise(is_received(caller, "SIP/2.0 200 "), "the caller gets no 200")
-
-
-@known_issue("the worker that reads the connection probes the dead group with a call's command")
-def test_group_that_is_down_does_not_delay_a_tcp_trunk(start_cluster: Callable[..., Cluster]) -> None:
-    fleet = start_cluster(FLEET_SCENARIO, has_client=True)
-    add_sbc_addresses(fleet)
-    proxy_address = fleet.description["client_address"]
-    config_path = write_fleet_config(fleet, "0,1")
-    listen_line = f"listen=tcp:{proxy_address}:{PROXY_PORT}"
-    config_path.write_text(config_path.read_text().replace("disable_tcp=yes", listen_line))
-    with run_kamailio(fleet, config_path=config_path), open_socket(
-            f"/run/netns/{fleet.client_namespace}", socket.AF_INET, socket.SOCK_STREAM) as trunk:
-        trunk.connect((proxy_address, PROXY_PORT))
-        first_call, second_call, healthy_call = (connect_call_on_group(fleet, group, *HOME_0_ADDRESSES)
-                                                 for group in (1, 1, 0))
-        for index in range(3):
-            fleet.apply_fault("kill", f"relay:{index}", "--group", "1")
-        end_dialog(*first_call)
-        # The script now knows that group 1 is down, and sends it no command for 2 s.
-        time.sleep(2)
-        start_time = time.monotonic()
-        for caller, _ in (second_call, healthy_call):
-            caller.socket = trunk
-            caller.send_request("BYE")
-        wait_until(lambda: is_received(healthy_call[1], "BYE "), "the BYE of group 0's call is forwarded")
-        delay_s = time.monotonic() - start_time
-        check_promise(delay_s < 1, f"the BYE of group 0's call took {delay_s:.1f} s")
