@@ -121,7 +121,8 @@ class RandomRequests : public control::ScriptedGroupTest, public testing::WithPa
     if (const json::object reply = Proxy::decode_reply(reply_); reply.contains("sdp")) {
       const std::string text = Proxy::get_sdp(reply);
       EXPECT_THAT(text, Not(HasSubstr("c=IN IP4 198.18.0.10")));
-      EXPECT_TRUE(sdp::parse_description(text)) << text;
+      // An opaque stream keeps its formats, so even one without a voice codec is forwarded.
+      EXPECT_THAT(text, Not(HasSubstr("RTP/AVP\r")));
     }
   }
 
