@@ -62,7 +62,10 @@ void read_announcement(std::string_view text, Streams& streams) {
     read_format_line(line, formats);
   }
   for (std::size_t index = 0; index < kMaxLegCount; ++index) {
-    if (port == get_rtp_port(index)) streams[*port] = {index, formats};
+    if (port != get_rtp_port(index)) continue;
+    // A party may still send the previous codec.
+    formats.merge(streams[*port].formats);
+    streams[*port] = {index, formats};
   }
 }
 

@@ -214,6 +214,16 @@ TEST_F(WavExport, IgnoresTheFurtherOffersAndTheDigitsOfRtpengine) {
   EXPECT_THAT(read_levels(1), ElementsAre(2));
 }
 
+TEST_F(WavExport, KeepsThePreviousCodecAfterAChange) {
+  declare_codec(0, sdp::kCodecs[0]);
+  add_level(0ms, 0, 0, 1);
+  declare_codec(0, sdp::kCodecs[2]);
+  add_level(20ms, 0, 1, 2);
+  finish_part("1.pcap");
+  export_parts();
+  EXPECT_THAT(read_levels(0), ElementsAre(1, 2));
+}
+
 TEST_F(WavExport, DecodesEveryCodecOfTheEngineAtItsRate) {
   for (const codec::CodecType& type : codecs) {
     const sdp::CodecInfo info{type.name, 96, type.clock_rate};
