@@ -64,7 +64,7 @@ class RelayProcessTest : public testing::Test {
         "api = {{listen = '{4}', token_file = 'token'}}\nstate_directory = '{5}'\n"
         "port = {{{6}}}\nmedia = {{address = '198.18.0.1{0}/15', workers = {7}, adopt_mac = {8}}}\n"
         "virtual_endpoints = {{first_address = '198.18.1.1', address_count = 1}}\n"
-        "[[groups]]\nid = 0\nsbc_prefixes = ['198.19.0.0/16']\n",
+        "[[groups]]\nid = 0\nsbc_prefixes = ['198.19.0.0/16']\naddress = '198.18.1.1'\n",
         id, relay.heartbeat, relay.replication, relay.engines, relay.api, state_directory.get_path().string(),
         format_port_keys(id), worker_count, adopts_mac);
     for (int peer = 0; peer < relay_count; ++peer) {
@@ -260,16 +260,17 @@ TEST_F(RelayProcessTest, SighupAppliesGroupPrefixesOnlyFromReloadableFile) {
   start_group(1);
   const auto reload_and_create_call = [&](int worker_count, const std::string& expected_log) {
     std::ofstream(write_config(0, 1, worker_count), std::ios::app)
-        << "[[groups]]\nid = 7\nsbc_prefixes = '198.18.7.0/24'\n";
+        << "[[groups]]\nid = 7\nsbc_prefixes = '198.18.7.0/24'\naddress = '198.18.2.1'\n";
     relays[0].process->send_signal(SIGHUP);
     EXPECT_TRUE(wait_for_log(0, expected_log));
     return send_request(0, "PUT", "/v1/calls/a",
-                        R"({"legs": [{"remote": "198.18.7.1:4000", "codec": "PCMU"}], "service": {"type": "echo"}})")
+                        R"({"legs": [{"remote": "198.18.7.1:4000", "codec": "PCMU"}, )"
+                        R"({"remote": "198.18.7.1:4002", "codec": "PCMU"}], "service": {"type": "bridge"}})")
         .body;
   };
   EXPECT_THAT(reload_and_create_call(3, "event=reload_failed .*media needs a restart"),
               HasSubstr("belongs to no group"));
-  EXPECT_THAT(reload_and_create_call(2, "event=reloaded"), HasSubstr("belongs to group 7"));
+  EXPECT_THAT(reload_and_create_call(2, "event=reloaded"), HasSubstr("its home group 7 does not answer"));
 }
 
 TEST_F(RelayProcessTest, RefusesPeerAndEngineWithWrongSecret) {

@@ -88,6 +88,8 @@ void Episode::stall_border_path() {
   faults_.stall_path(topology_.get_border_host(scheduler_.draw_index(topology_.group_count)), duration);
   scheduler_.advance_time(scheduler_.draw_duration(duration));
   if (scheduler_.draw_event(0.7)) faults_.crash_host(scheduler_.draw_event(0.7) ? active_ : standby_, duration_);
+  // The stall's round trips lengthen that SBC's drains for 40 s (docs/media.md), which is part of the fault.
+  scheduler_.advance_time(duration + 40s);
 }
 
 void Episode::crash_active() {

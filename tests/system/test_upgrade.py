@@ -83,9 +83,10 @@ def test_group_is_upgraded_host_by_host_under_load(tmp_path: Path, previous_lab:
     report = json.loads(report_path.read_text())
     # The previous lab counts an ICMP echo request as signaling, and does not answer it. So each worker of an upgraded
     # relay process sends one to each of the 2 SBCs at its start and every 4 s. There are 4 such processes.
+    # Their path checks add 20 per second until they give up after 1.5 s, and then one every 4 s.
     worker_count = tomllib.loads((tmp_path / "relay-0.toml").read_text())["media"]["workers"]
     probe_count = report["violations"].pop("signaling_messages")
-    assert probe_count <= (4 + 3 * (time.monotonic() - start_time) / 4) * 2 * worker_count
+    assert probe_count <= (4 + 3 * (time.monotonic() - start_time) / 4) * 2 * (worker_count + 1) + 4 * 2 * 30
     assert not any(report["violations"].values()) and report["load"]["generated"] and exit_code == min(probe_count, 1)
     assert report["setups"]["refused"] == 0 and report["faults"][-1]["affected_streams"] > 0
     for path in (tmp_path / "logs").glob("relay-*"):
