@@ -35,10 +35,7 @@ Impairment Network::get_impairment(Plane plane, HostIndex source, HostIndex dest
 void Network::send_packet(Plane plane, HostIndex source, HostIndex destination, Task deliver) {
   const Impairment impairment = get_impairment(plane, source, destination);
   if (!is_reachable(plane, source, destination) || scheduler_.draw_event(impairment.loss)) return;
-  Duration delay = kLinkDelay + impairment.delay;
-  if (const auto stall = stall_end_times.find(destination); stall != stall_end_times.end() && plane == Plane::media) {
-    delay = std::max(delay, stall->second - scheduler_.get_time());
-  }
+  const Duration delay = kLinkDelay + impairment.delay;
   if (scheduler_.draw_event(impairment.duplication)) scheduler_.schedule_task(delay, deliver);
   scheduler_.schedule_task(delay + (scheduler_.draw_event(impairment.reordering) ? 40ms : 0ms), std::move(deliver));
 }

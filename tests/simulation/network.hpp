@@ -41,8 +41,6 @@ class Network {
   std::multiset<Cut> cuts;
   // Of both interfaces of a host.
   std::map<HostIndex, Impairment> impairments;
-  // By host: until when the media network holds the packets to it, in order.
-  std::map<HostIndex, TimePoint> stall_end_times;
   // The share of packets that one interface loses in each direction, or with kAnyHost the whole plane.
   std::map<std::pair<Plane, HostIndex>, double> losses;
 
