@@ -65,7 +65,8 @@ class RecordEditor:
         self.replace_datagram(datagram, datagram._replace(payload=bytes(payload)))
 
     def append_frame(self, epoch_step: int, source_mac: bytes | None = None) -> None:
-        time, frame = next(frame for frame in reversed(self.record.frames) if frame.content[12:14] == b"\x08\x00")
+        time, frame = next(frame for frame in reversed(self.record.frames)
+                           if is_virtual_ipv4(frame.content) and parse_epoch(frame.content) is not None)
         identification = ((parse_epoch(frame) or 0) + epoch_step).to_bytes(2, "big")
         self.record.frames.append(
             Frame(time, frame[:6] + (source_mac or frame[6:12]) + frame[12:18] + identification + frame[20:]))
