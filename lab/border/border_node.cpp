@@ -15,12 +15,17 @@ class BorderNode final : public Node {
       : store_(plan.get_record_path(border)),
         port_(std::move(open_node_ports(plan, border).at(0))),
         arp_cache_(plan.list_serving_groups(border)),
-        scheduler_(loop_, plan, border, store_, [this](const LegCommand& command) {
+        ng_socket_([this](std::vector<std::string> replies) {
+          loop_.post_task([this, replies = std::move(replies)] { ng_client_.handle_replies(replies); });
+        }),
+        ng_client_(loop_, ng_socket_, [this] { workers_.front().wake_for_ng_requests(); }),
+        scheduler_(loop_, plan, border, store_, ng_client_, [this](const LegCommand& command) {
           workers_[get_steering_bucket(command.slot) % workers_.size()].post_command(command);
         }) {
     std::mt19937_64 draw_seed(plan.settings.seed << 16 | border.index);
     for (std::size_t index = 0; index < port_->get_queue_count(); ++index) {
-      workers_.emplace_back(border, port_->get_queue(index), arp_cache_, store_, draw_seed());
+      workers_.emplace_back(border, port_->get_queue(index), arp_cache_, store_, draw_seed(),
+                            index == 0 ? &ng_socket_ : nullptr);
     }
     signaling_thread_ = loop_.start_thread("border-calls");
   }
@@ -50,8 +55,10 @@ class BorderNode final : public Node {
   RecordStore store_;
   std::unique_ptr<port::Port> port_;
   ArpCache arp_cache_;
-  std::deque<MediaWorker> workers_;
   net::EventLoop loop_;
+  NgSocket ng_socket_;
+  NgClient ng_client_;
+  std::deque<MediaWorker> workers_;
   CallScheduler scheduler_;
   std::jthread signaling_thread_;
 };

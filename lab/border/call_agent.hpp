@@ -8,6 +8,7 @@
 #include "lab/border/api_client.hpp"
 #include "lab/border/endpoint_pool.hpp"
 #include "lab/border/leg_command.hpp"
+#include "lab/border/ng_client.hpp"
 #include "lab/node/node.hpp"
 
 namespace pomona::lab {
@@ -21,7 +22,7 @@ class CallAgent {
   };
 
   CallAgent(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border, RecordStore& store,
-            Handlers handlers);
+            NgClient& ng_client, Handlers handlers);
 
   // Makes the unused endpoints be allocated from the other end of their range.
   void reverse_endpoint_order() { endpoint_pool_.reverse_order(); }
@@ -48,20 +49,27 @@ class CallAgent {
  private:
   struct Call;
   using CallPointer = std::shared_ptr<Call>;
-  using ResponseMethod = void (CallAgent::*)(const CallPointer&, const PipelinedResponse&, bool is_ambiguous);
+  using ResponseMethod = void (CallAgent::*)(const CallPointer&, const CallResponse&, bool is_ambiguous);
 
   void send_request(const CallPointer& call, RequestClass request_class, std::string text, ResponseMethod handler);
-  void schedule_duplicate(const CallPointer& call, const std::string& text);
+  void send_duplicate(const CallPointer& call, const std::string& text);
+  void send_ng_request(const CallPointer& call, SipMessage message);
+  void send_ng_duplicate(const CallPointer& call, SipMessage message);
+  NgSocket::Datagram make_ng_datagram(const Call& call, SipMessage message) const;
+  // Sends the next request of a setup or a teardown, or else completes that.
+  void handle_ng_reply(const CallPointer& call, const NgReply& reply, bool is_ambiguous);
+  void schedule_duplicate(std::function<void()> send_copy);
   void send_due_duplicates();
   // With `is_ambiguous`, another copy of the request may have taken effect.
-  void handle_setup_response(const CallPointer& call, const PipelinedResponse& response, bool is_ambiguous);
-  void handle_teardown_response(const CallPointer& call, const PipelinedResponse& response, bool is_ambiguous);
-  void handle_query_response(const CallPointer& call, const PipelinedResponse& response, bool is_ambiguous);
+  void handle_setup_response(const CallPointer& call, const CallResponse& response, bool is_ambiguous);
+  void handle_teardown_response(const CallPointer& call, const CallResponse& response, bool is_ambiguous);
+  void handle_query_response(const CallPointer& call, const CallResponse& response, bool is_ambiguous);
   void send_teardown(const CallPointer& call);
   void post_commands(const Call& call, LegCommand::Type type) const;
   void release_endpoints(const Call& call);
   bool draw_event(double probability);
 
+  const ClusterPlan& plan_;
   const Traffic& traffic_;
   const std::string& api_token_;
   Handlers handlers_;
@@ -74,11 +82,12 @@ class CallAgent {
   absl::flat_hash_map<CallNumber, CallPointer> live_calls_;
   // A call has at most one request outstanding.
   absl::flat_hash_map<CallNumber, CallPointer> requesting_calls_;
-  std::multimap<TimePoint, std::pair<CallPointer, std::string>> duplicates_;
+  std::multimap<TimePoint, std::function<void()>> duplicates_;
   double duplicate_fraction_;
   net::Timer duplicate_timer_;
   // By group index.
   std::map<std::uint32_t, ApiClient> clients_;
+  NgClient& ng_client_;
   TimePoint last_response_time_;
   Progress progress_;
   std::size_t outstanding_setup_count_ = 0;

@@ -2,8 +2,8 @@
 
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
-#include <charconv>
 
+#include "common/text.hpp"
 #include "sdp/codecs.hpp"
 
 namespace pomona::lab {
@@ -35,11 +35,13 @@ std::string format_codec_lists(const CallProfile& profile) {
 
 }  // namespace
 
-std::string format_call_request(std::string_view method, CallNumber call, std::string_view token,
+std::string format_call_id(CallNumber call) { return fmt::format("load-{}", to_underlying(call)); }
+
+std::string format_call_request(std::string_view method, std::string_view call_id, std::string_view token,
                                 std::string_view body) {
   return fmt::format(
-      "{} /v1/calls/load-{} HTTP/1.1\r\nHost: pomona\r\nAuthorization: Bearer {}\r\n{}Content-Length: {}\r\n\r\n{}",
-      method, to_underlying(call), token, body.empty() ? "" : "Content-Type: application/json\r\n", body.size(), body);
+      "{} /v1/calls/{} HTTP/1.1\r\nHost: pomona\r\nAuthorization: Bearer {}\r\n{}Content-Length: {}\r\n\r\n{}", method,
+      call_id, token, body.empty() ? "" : "Content-Type: application/json\r\n", body.size(), body);
 }
 
 std::string format_setup_body(const PlannedCall& call, std::span<const Endpoint> endpoints,
@@ -64,15 +66,17 @@ std::string format_setup_body(const PlannedCall& call, std::span<const Endpoint>
                      call.profile.is_emergency ? "emergency" : "normal", request_order);
 }
 
+std::uint16_t parse_engine_index(std::string_view name) {
+  if (take_field(name, '-') != "engine") return CallRecord::kNoEngine;
+  return parse_integer<std::uint16_t>(name).value_or(CallRecord::kNoEngine);
+}
+
 std::optional<CallAnswer> parse_call_answer(std::string_view body) try {
-  constexpr std::string_view kEnginePrefix = "engine-";
   std::array<unsigned char, 4096> buffer;
   boost::json::monotonic_resource memory(buffer.data(), buffer.size());
   const boost::json::value document = boost::json::parse(body, &memory);
   CallAnswer answer;
-  if (const auto* engine = document.at("engine").if_string(); engine != nullptr && engine->starts_with(kEnginePrefix)) {
-    std::from_chars(engine->begin() + kEnginePrefix.size(), engine->end(), answer.engine_index);
-  }
+  if (const auto* engine = document.at("engine").if_string()) answer.engine_index = parse_engine_index(*engine);
   for (const boost::json::value& leg : document.at("legs").as_array()) {
     answer.legs.push_back(
         {parse_endpoint(leg.at("local").as_string()).value(), Ssrc{leg.at("ssrc").to_number<std::uint32_t>()}});

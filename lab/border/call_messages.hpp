@@ -10,9 +10,8 @@ namespace pomona::lab {
 
 struct LegAnswer {
   Endpoint virtual_endpoint;
-  Ssrc ssrc{};
-
-  bool operator==(const LegAnswer&) const = default;
+  // An ng reply names none.
+  std::optional<Ssrc> ssrc;
 };
 
 struct CallAnswer {
@@ -20,13 +19,24 @@ struct CallAnswer {
   boost::container::static_vector<LegAnswer, kMaxLegCount> legs;
 };
 
-// Returns a serialized HTTP request for /v1/calls/load-NUMBER.
-std::string format_call_request(std::string_view method, CallNumber call, std::string_view token,
+// What a setup, a teardown or a read has returned. For ng, `status` is the HTTP status with the same meaning.
+struct CallResponse {
+  unsigned status = 0;
+  std::optional<CallAnswer> answer;
+};
+
+std::string format_call_id(CallNumber call);
+
+// Returns a serialized HTTP request for /v1/calls/`call_id`.
+std::string format_call_request(std::string_view method, std::string_view call_id, std::string_view token,
                                 std::string_view body = {});
 
 // `endpoints` has one entry per leg.
 std::string format_setup_body(const PlannedCall& call, std::span<const Endpoint> endpoints,
                               std::uint64_t request_order);
+
+// Returns CallRecord::kNoEngine unless `name` is that of one of the lab's engines.
+std::uint16_t parse_engine_index(std::string_view name);
 
 // Returns nullopt if `body` is malformed.
 std::optional<CallAnswer> parse_call_answer(std::string_view body);

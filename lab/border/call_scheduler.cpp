@@ -39,12 +39,13 @@ TimePoint get_first_time(const auto& queue) { return queue.empty() ? kNever : qu
 }  // namespace
 
 CallScheduler::CallScheduler(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border,
-                             RecordStore& store, std::function<void(const LegCommand&)> post_command)
+                             RecordStore& store, NgClient& ng_client,
+                             std::function<void(const LegCommand&)> post_command)
     : loop_(loop),
       plan_(plan),
       border_(border),
       workload_(plan, border),
-      agent_(loop, plan, border, store,
+      agent_(loop, plan, border, store, ng_client,
              {std::move(post_command), std::bind_front(&CallScheduler::schedule_teardown, this)}),
       generator_(plan.settings.seed << 32 | border.index),
       ramp_duration_(compute_ramp_duration(plan)),

@@ -11,7 +11,7 @@ namespace pomona::lab {
 class CallScheduler {
  public:
   CallScheduler(net::EventLoop& loop, const ClusterPlan& plan, const BorderPlan& border, RecordStore& store,
-                std::function<void(const LegCommand&)> post_command);
+                NgClient& ng_client, std::function<void(const LegCommand&)> post_command);
 
   void establish_calls();
   void start_measurement(TimePoint start_time);

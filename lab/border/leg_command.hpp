@@ -6,7 +6,7 @@ namespace pomona::lab {
 
 // From the signaling thread to the media thread that serves `slot`. See BorderTraffic for each type.
 struct LegCommand {
-  enum class Type : std::uint8_t { prepare, cancel, start, end };
+  enum class Type : std::uint8_t { prepare, cancel, start, check_ssrc, end };
 
   Type type{};
   std::uint8_t leg_index = 0;

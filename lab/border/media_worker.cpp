@@ -9,16 +9,19 @@ namespace {
 
 // While frames keep arriving, the thread sleeps this long instead of waking for each batch.
 constexpr Duration kBatchInterval = 1ms;
+// The wait for an ng reply counts as setup latency.
+constexpr Duration kNgReplyInterval = 200us;
 constexpr Duration kArpRequestInterval = 200ms;
 
 }  // namespace
 
 MediaWorker::MediaWorker(const BorderPlan& border, port::Queue& queue, ArpCache& arp_cache, RecordStore& store,
-                         std::uint64_t seed)
+                         std::uint64_t seed, NgSocket* ng_socket)
     : mac_address_(border.mac_address),
       local_endpoints_(get_local_endpoints(border)),
       queue_(queue),
       arp_cache_(arp_cache),
+      ng_socket_(ng_socket),
       traffic_(local_endpoints_, seed, store,
                [this](const LegRoute& route, bool is_rtcp, std::size_t size) {
                  return allocate_packet(route, is_rtcp, size);
@@ -32,6 +35,15 @@ void MediaWorker::post_command(const LegCommand& command) {
   const bool needs_wake = command.type == LegCommand::Type::start && !std::exchange(is_woken_, true);
   lock.unlock();
   if (needs_wake) queue_.wake();
+}
+
+void MediaWorker::wake_for_ng_requests() {
+  {
+    const std::scoped_lock lock(mutex_);
+    has_ng_requests_ = true;
+  }
+  ng_request_condition_.notify_one();
+  queue_.wake();
 }
 
 void MediaWorker::run_loop(const std::stop_token& stop) {
@@ -51,6 +63,7 @@ void MediaWorker::run_loop(const std::stop_token& stop) {
         }
         arp_request_time = now + kArpRequestInterval;
       }
+      if (ng_socket_ != nullptr) send_ng_requests();
       due_time = traffic_.send_due_packets(now);
       queue_.transmit_frames();
       is_busy |= due_time <= now;
@@ -59,7 +72,10 @@ void MediaWorker::run_loop(const std::stop_token& stop) {
     if (received_frame_count_ == previous_frame_count) {
       queue_.wait_for_frames(timeout);
     } else {
-      std::this_thread::sleep_for(std::min(timeout, kBatchInterval));
+      const bool awaits_reply = ng_socket_ != nullptr && ng_socket_->awaits_reply();
+      std::unique_lock lock(mutex_);
+      ng_request_condition_.wait_for(lock, std::min(timeout, awaits_reply ? kNgReplyInterval : kBatchInterval),
+                                     [this] { return has_ng_requests_; });
     }
   }
 }
@@ -71,6 +87,7 @@ bool MediaWorker::receive_frames() {
   // A leg is prepared before its setup is sent, so reading the commands after the frames finds every leg they need.
   apply_commands(now);
   traffic_.receive_frames(frames, now, [this](Bytes frame) { handle_request(frame); });
+  if (ng_socket_ != nullptr) ng_socket_->deliver_replies();
   received_frame_count_ += frames.size();
   return !frames.empty();
 }
@@ -80,7 +97,7 @@ void MediaWorker::apply_commands(TimePoint now) {
   {
     const std::scoped_lock lock(mutex_);
     commands_.swap(posted_commands_);
-    is_woken_ = false;
+    is_woken_ = has_ng_requests_ = false;
   }
   for (const LegCommand& command : commands_) {
     switch (command.type) {
@@ -93,6 +110,9 @@ void MediaWorker::apply_commands(TimePoint now) {
       case LegCommand::Type::start:
         traffic_.start_leg(command.slot, command.answer.virtual_endpoint, command.answer.ssrc, now);
         break;
+      case LegCommand::Type::check_ssrc:
+        traffic_.check_ssrc(command.slot, *command.answer.ssrc, now);
+        break;
       case LegCommand::Type::end:
         traffic_.end_leg(command.slot, now);
         break;
@@ -100,11 +120,22 @@ void MediaWorker::apply_commands(TimePoint now) {
   }
 }
 
+void MediaWorker::send_ng_requests() {
+  const std::vector<NgSocket::Datagram> requests = ng_socket_->take_requests();
+  if (requests.empty()) return;
+  for (const auto& [destination, payload] : requests) {
+    const LegRoute route{.local = {local_endpoints_.first_address, kNgClientPort}, .remote = destination};
+    if (std::uint8_t* const output = allocate_packet(route, false, payload.size())) std::ranges::copy(payload, output);
+  }
+  queue_.transmit_frames();
+}
+
 void MediaWorker::handle_request(Bytes frame) {
   const packet::EthernetFrame ethernet = packet::parse_ethernet(frame).value();
   if (ethernet.ether_type == packet::EtherType::arp) return handle_arp(ethernet.payload);
-  const auto reply =
-      packet::build_echo_reply(ethernet.header, packet::parse_ipv4(ethernet.payload).value(), mac_address_);
+  const packet::Ipv4Packet ipv4 = packet::parse_ipv4(ethernet.payload).value();
+  if (ipv4.header.protocol == packet::IpProtocol::udp && ng_socket_ != nullptr) return ng_socket_->receive_packet(ipv4);
+  const auto reply = packet::build_echo_reply(ethernet.header, ipv4, mac_address_);
   if (!reply.empty()) std::ranges::copy(reply, allocate_frame(reply.size()));
 }
 

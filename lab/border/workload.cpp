@@ -81,6 +81,7 @@ PlannedCall Workload::draw_call(TimePoint wrap_origin, std::optional<double> mea
        .is_emergency = mix.priority == Priority::emergency}};
   if (!mix.peer_codec.empty()) call.profile.peer_codec_index = sdp::find_codec(mix.peer_codec) - sdp::kCodecs.data();
   call.group_index = select_group(plan_, border_, call.profile.call);
+  call.signaling = mix.signaling;
   if (mean_hold_time_s) {
     call.hold_time = from_seconds(std::min(draw_hold_time_s(*mean_hold_time_s, is_residual), kMaxDrawnTimeS));
   }

@@ -13,6 +13,7 @@ struct PlannedCall {
   // Unset: the call never ends.
   std::optional<Duration> hold_time;
   std::uint32_t group_index = 0;
+  Signaling signaling = Signaling::http;
 };
 
 class Workload {

@@ -136,6 +136,7 @@ LocalCluster::LocalCluster(const LabOptions& options, bool is_interactive) {
 
   cleanup_process_.emplace([&] {
     remove_scratch_directory(settings.scratch_directory);
+    if (scenario.cluster.state_on_disk) remove_scratch_directory(plan_.get_disk_directory());
     if (!options.client_namespace.empty()) delete_namespace(options.client_namespace);
   });
   // A machine that returns during the run keeps what an external fault left of its records and vote files.

@@ -13,7 +13,11 @@ TimePoint to_lab_time(TimePoint now) { return now + lab_clock_offset.load(std::m
 
 // Returns nothing unless `call` is a load call.
 std::optional<CallProfile> find_load_profile(const proto::Call& call) {
-  const std::optional<CallProfile> profile = parse_call_profile(call.service().engine_parameters());
+  // An ng call has no parameters. Its identifier is "load-NUMBER.PROFILE".
+  const std::string_view id = call.id();
+  const std::string_view parameters = call.service().engine_parameters();
+  const std::optional<CallProfile> profile =
+      parse_call_profile(parameters.empty() ? id.substr(id.find('.') + 1) : parameters);
   return profile && std::cmp_equal(profile->leg_count, call.legs_size()) ? profile : std::nullopt;
 }
 

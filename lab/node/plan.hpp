@@ -162,7 +162,12 @@ struct ClusterPlan {
   std::filesystem::path get_recording_directory() const { return state_directory / "recordings"; }
   // With several machines, it must survive the reboot of one.
   std::filesystem::path get_voter_state_directory(const NodePlan& node) const {
-    return (settings.hosts.size() > 1 ? state_directory.string() : settings.scratch_directory) + "/state/" + node.name;
+    if (settings.hosts.size() > 1) return state_directory / "state" / node.name;
+    return (scenario.cluster.state_on_disk ? get_disk_directory() : settings.scratch_directory) + "/state/" + node.name;
+  }
+  // Deleted when the lab stops.
+  std::string get_disk_directory() const {
+    return "/var/tmp" / std::filesystem::path(settings.scratch_directory).filename();
   }
   std::filesystem::path get_record_directory() const { return settings.scratch_directory + "/records"; }
 

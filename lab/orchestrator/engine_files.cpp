@@ -14,9 +14,10 @@
 namespace pomona::lab {
 namespace {
 
-// Returns the number in "load-NUMBER", which may be followed by a period.
+// Returns the number in "load-NUMBER", which may be followed by other text.
 std::optional<std::uint32_t> parse_call_number(std::string_view text) {
-  return take_field(text, '-') == "load" ? parse_integer<std::uint32_t>(take_field(text, '.')) : std::nullopt;
+  if (take_field(text, '-') != "load") return std::nullopt;
+  return parse_integer<std::uint32_t>(text.substr(0, text.find_first_not_of("0123456789")));
 }
 
 void read_session_log(const std::filesystem::path& path, const EnginePlan& engine, RunLog& log) {

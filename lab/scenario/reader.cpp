@@ -47,6 +47,7 @@ ClusterSize read_cluster(const Table& table) {
   read_key(table, "border_threads", cluster.border_threads, kThreadCountRange);
   cluster.colocate = table.get_boolean("colocate", cluster.colocate);
   cluster.guard = table.get_boolean("guard", cluster.guard);
+  cluster.state_on_disk = table.get_boolean("state_on_disk", cluster.state_on_disk);
   cluster.relay_config = table.get_string("relay_config", "");
   cluster.engine_type = table.get_choice<EngineType>(
       "engine_type", cluster.engine_type,
@@ -86,6 +87,23 @@ Irregularities read_irregularities(const Table& table, const TrafficMix& mix) {
   return result;
 }
 
+Signaling read_signaling(const Table& table, const TrafficMix& mix) {
+  const auto signaling = table.get_choice<Signaling>(
+      "signaling", mix.signaling,
+      {{"http", Signaling::http}, {"ng", Signaling::ng}, {"ng_volte", Signaling::ng_volte}});
+  if (signaling == Signaling::http) return signaling;
+  // Each party sends with the other's payload types, so the lab's fixed ones must mean the same on both legs.
+  const auto is_dynamic = [](const std::string& name) {
+    return sdp::find_codec(name)->payload_type >= sdp::kFirstDynamicPayloadType;
+  };
+  if (mix.legs != 2 || mix.irregularities.asymmetric_payload_types != 0 ||
+      (!mix.peer_codec.empty() && (is_dynamic(mix.codec) || is_dynamic(mix.peer_codec)))) {
+    table.report_error("signaling",
+                       "ng needs legs = 2, no asymmetric_payload_types, and no transcoding of AMR-WB or opus");
+  }
+  return signaling;
+}
+
 TrafficMix read_mix(const Table& table) {
   TrafficMix mix;
   read_key(table, "weight", mix.weight, {0, 1e9});
@@ -108,6 +126,7 @@ TrafficMix read_mix(const Table& table) {
     if (mix.legs != 2 || mix.ptime_ms != sdp::kDefaultPtimeMs || mix.irregularities != Irregularities{})
       table.report_error("peer_codec", "needs legs = 2, ptime_ms = 20 and a regular stream");
   }
+  mix.signaling = read_signaling(table, mix);
   return mix;
 }
 

@@ -15,6 +15,8 @@ enum class HoldTimeDistribution : std::uint8_t { lognormal, exponential };
 enum class EndpointReuse : std::uint8_t { lifo, fifo };
 enum class Routing : std::uint8_t { home, any };
 enum class CallRoute : std::uint8_t { engine, automatic };
+// The two kinds of ng differ in the number of payload formats that the offer lists.
+enum class Signaling : std::uint8_t { http, ng, ng_volte };
 enum class Priority : std::uint8_t { normal, emergency };
 enum class EngineType : std::uint8_t { reference, rtpengine, native };
 
@@ -42,6 +44,8 @@ struct ClusterSize {
   std::uint32_t border_threads = 0;
   // TOML tables that are appended to each relay's configuration file.
   std::string relay_config;
+  // The voters' state directories are in /var/tmp instead of on tmpfs.
+  bool state_on_disk = false;
 };
 
 // How the senders of a call depart from one evenly spaced stream.
@@ -81,6 +85,7 @@ struct TrafficMix {
   bool start_near_wrap = false;
   Irregularities irregularities;
   CallRoute route = CallRoute::engine;
+  Signaling signaling = Signaling::http;
 
   // Returns whether the relay may carry such a call without an engine.
   bool is_direct() const { return route == CallRoute::automatic && legs == 2 && !record && peer_codec.empty(); }

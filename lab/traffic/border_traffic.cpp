@@ -18,6 +18,14 @@ bool check_source(LegRecord& leg, Endpoint source, TimePoint now, EvidenceRecord
   return true;
 }
 
+// Any other datagram is still noticed by its first fragment.
+bool is_ng_reply(const packet::Ipv4Packet& ipv4) {
+  if (ipv4.header.protocol != packet::IpProtocol::udp) return false;
+  return ipv4.header.fragment_offset > 0 ||
+         (ipv4.payload.size() >= packet::kUdpHeaderSize &&
+          packet::read_udp_datagram(ipv4.header, ipv4.payload).destination.port == kNgClientPort);
+}
+
 }  // namespace
 
 BorderTraffic::BorderTraffic(const VirtualEndpointSpace& local_endpoints, std::uint64_t seed, RecordStore& store,
@@ -42,15 +50,19 @@ void BorderTraffic::mark_queue_empty() {
   replaced_legs_.clear();
 }
 
-void BorderTraffic::start_leg(LegSlot slot, Endpoint virtual_endpoint, Ssrc ssrc, TimePoint now) {
+void BorderTraffic::start_leg(LegSlot slot, Endpoint virtual_endpoint, std::optional<Ssrc> ssrc, TimePoint now) {
   EndpointState& endpoint = endpoints_[to_underlying(slot)];
   if (endpoint.owner != nullptr) replaced_legs_.emplace_back(&endpoint, endpoint.owner);
   endpoint.owner = std::exchange(endpoint.prepared_leg, nullptr);
   LegRecord& leg = *endpoint.owner;
   check_source(leg, virtual_endpoint, now, legs_.get_recorder());
   leg.route.remote = virtual_endpoint;
-  leg.checker.check_ssrc(ssrc, now, legs_.get_recorder());
+  if (ssrc) check_ssrc(slot, *ssrc, now);
   legs_.start_leg(leg, now);
+}
+
+void BorderTraffic::check_ssrc(LegSlot slot, Ssrc ssrc, TimePoint now) {
+  endpoints_[to_underlying(slot)].owner->checker.check_ssrc(ssrc, now, legs_.get_recorder());
 }
 
 void BorderTraffic::end_leg(LegSlot slot, TimePoint now) {
@@ -69,7 +81,7 @@ inline void BorderTraffic::parse_frame(Bytes frame, TimePoint now, const std::fu
   const auto udp = packet::parse_udp(*ipv4);
   const auto slot = udp ? local_endpoints_.find_slot(udp->destination) : std::nullopt;
   if (!slot) [[unlikely]] {
-    if (packet::parse_echo(*ipv4)) return handle_request(frame);
+    if (packet::parse_echo(*ipv4) || is_ng_reply(*ipv4)) return handle_request(frame);
     const bool is_corrupted = !udp && ipv4->header.protocol == packet::IpProtocol::udp;
     return legs_.get_recorder().record_anomaly(
         {is_corrupted ? Anomaly::corrupted_packet : Anomaly::signaling_message, kNoStream, now});

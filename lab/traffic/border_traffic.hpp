@@ -7,6 +7,10 @@
 
 namespace pomona::lab {
 
+// The port of the SIP proxy, on a border's first address.
+inline constexpr std::uint16_t kNgClientPort = 5120;
+static_assert(get_steering_bucket(kNgClientPort) == 0);
+
 class BorderTraffic {
  public:
   // `local_endpoints` are the border's own; every `slot` below is a position in it.
@@ -18,11 +22,13 @@ class BorderTraffic {
   // The setup was refused.
   void cancel_leg(LegSlot slot);
   // The setup was acknowledged: the endpoint now belongs to the prepared leg, which starts to send.
-  void start_leg(LegSlot slot, Endpoint virtual_endpoint, Ssrc ssrc, TimePoint now);
+  void start_leg(LegSlot slot, Endpoint virtual_endpoint, std::optional<Ssrc> ssrc, TimePoint now);
+  // The relay has named the SSRC of a leg whose acknowledgment had none.
+  void check_ssrc(LegSlot slot, Ssrc ssrc, TimePoint now);
   void end_leg(LegSlot slot, TimePoint now);
 
-  // Checks the Ethernet `frames` that are addressed to the border. Calls `handle_request` with each that is ARP or an
-  // ICMP echo.
+  // Checks the Ethernet `frames` that are addressed to the border. Calls `handle_request` with each that is ARP, an
+  // ICMP echo or part of an ng reply.
   void receive_frames(std::span<const MutableBytes> frames, TimePoint now,
                       const std::function<void(Bytes)>& handle_request);
 

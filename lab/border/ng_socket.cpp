@@ -1,0 +1,36 @@
+#include "lab/border/ng_socket.hpp"
+
+#include <utility>
+
+namespace pomona::lab {
+
+bool NgSocket::queue_request(Datagram request) {
+  const std::scoped_lock lock(mutex_);
+  requests_.push_back(std::move(request));
+  return requests_.size() == 1;
+}
+
+std::vector<NgSocket::Datagram> NgSocket::take_requests() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(requests_, {});
+}
+
+void NgSocket::receive_packet(const packet::Ipv4Packet& ipv4) {
+  packet::Ipv4Packet whole = ipv4;
+  if (ipv4.header.is_fragment()) {
+    if (ipv4.header.fragment_offset == 0) fragments_.clear();
+    if (ipv4.header.fragment_offset != fragments_.size()) return;
+    fragments_.insert(fragments_.end(), ipv4.payload.begin(), ipv4.payload.end());
+    if (ipv4.header.more_fragments) return;
+    whole.header.fragment_offset = 0;
+    whole.payload = fragments_;
+  }
+  // The checksum rejects the fragments of different datagrams.
+  if (const auto udp = packet::parse_udp(whole)) replies_.emplace_back(to_string_view(udp->payload));
+}
+
+void NgSocket::deliver_replies() {
+  if (!replies_.empty()) handle_replies_(std::exchange(replies_, {}));
+}
+
+}  // namespace pomona::lab
