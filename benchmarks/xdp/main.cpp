@@ -153,9 +153,9 @@ bool run_benchmark(const Options& options) {
   std::iota(slots.begin(), slots.end(), 0);
   std::ranges::shuffle(slots, std::mt19937{std::random_device{}()});
   if (options.has_adjacent_slots) {
-    std::erase_if(slots, [](std::uint32_t slot) { return slot % 2 != 0; });
+    std::erase_if(slots, [](std::uint32_t slot) { return slot / kSteeringBucketCount % 2 != 0; });
     const std::vector<std::uint32_t> first_slots = std::exchange(slots, {});
-    for (const std::uint32_t slot : first_slots) slots.insert(slots.end(), {slot, slot + 1});
+    for (const std::uint32_t slot : first_slots) slots.insert(slots.end(), {slot, slot + kSteeringBucketCount});
   }
   slots.resize(options.leg_count / 2 * 2);
   Dataplane dataplane(config, *port, Clock::now, [] {});
@@ -203,7 +203,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--duration-s", options.duration_s, "After 3 s of warm-up")->check(CLI::Range(1, 600));
   app.add_option("--kernel-forwarding", options.forwards_in_kernel, "false: the worker forwards every packet");
   app.add_flag("--direct", options.is_direct, "Each two legs are a direct call");
-  app.add_flag("--adjacent-slots", options.has_adjacent_slots, "Each two legs have consecutive slots, not random ones");
+  app.add_flag("--adjacent-slots", options.has_adjacent_slots, "Each two legs have consecutive slots of one bucket");
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(spdlog::level::warn);
   return pomona::dataplane::run_benchmark(options) ? 0 : 1;

@@ -5,23 +5,36 @@
 
 namespace pomona::lab {
 
-// Below the budget of one NAPI poll, so that the relay's interface handles a batch in one.
-inline constexpr uint32_t kFeederBatchSize = 63;
+// Each frame is polled on both ends of the veth. The sum is below net.core.netdev_budget, which is 300, so that the
+// kernel leaves no frame to ksoftirqd.
+inline constexpr uint32_t kFeederBatchSize = 144;
+// A system call allocates this many buffers. Each that comes back from the relay carries a further frame of the batch.
+inline constexpr uint32_t kFeederBufferCount = port::TransmitBatch::kCapacity;
 
+// Two values of FeederBatch::owner. Any other is the CPU whose programs may lock the batch.
+inline constexpr uint64_t kOwnedByThread = UINT64_MAX;
+inline constexpr uint64_t kLockedByProgram = UINT64_MAX - 1;
+
+// `next_index` is that of the next frame to feed.
 struct FeederBatch : port::FrameBatch<kFeederBatchSize> {
   // In the array of batches.
   uint32_t index;
-  // Once the frames are queued, their buffers take those that come back, which is cheaper than the ring.
+  // Of the current system call: the copies that the kernel has yet to make.
+  uint32_t remaining_copy_count;
+  // The entries of the fed frames take those that come back, which is cheaper than the ring.
   uint32_t returned_count;
-  // That queued them.
-  uint32_t cpu;
-  // When the kernel had queued the last frame, and when it saw the first one that came back. The poll of the relay's
-  // interface lies between them.
-  uint64_t poll_start_time_ns;
-  uint64_t poll_end_time_ns;
+  // For each returned frame, the `ring_frame_count` at its arrival. Those frames of the ring precede it.
+  uint32_t preceding_ring_counts[kFeederBatchSize];
+  // When a program last ran, and whether it fed a frame.
+  uint64_t run_time_ns;
+  bool has_fed_frame;
+  // The total time for which the relay's interface has been polled.
+  uint64_t poll_time_ns;
+  uint64_t owner;
+  // Of all frames that have entered the queue's ring.
+  alignas(64) uint32_t ring_frame_count;
   // Each wake-up costs the sender of a frame an interrupt.
   bool needs_wake;
-  bool is_in_progress;
 };
 
 }  // namespace pomona::lab

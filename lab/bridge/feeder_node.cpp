@@ -65,7 +65,7 @@ class QueueLink {
       std::size_t frame_count = 0;
       while (const std::size_t count = feed_frames()) frame_count += count;
       flush_frames();
-      if (frame_count < kFeederBatchSize / 2) {
+      if (frame_count < 2 * kFeederBufferCount) {
         // Enables the wake-ups, and takes the frames that came without one.
         veth_.wait_for_frames({});
         flush_frames();

@@ -23,14 +23,29 @@ class FeederQueue final : public port::Queue {
   void set_batch(FeederBatch& batch) {
     batch_ = &batch;
     batch.index = index_;
+    batch.owner = kOwnedByThread;
   }
 
+  // Merges the frames of the batch and of the ring in their order of arrival.
   std::span<const MutableBytes> receive_frames() override {
     returned_frames_.clear();
-    for (port::BatchFrame& frame : std::span(batch_->frames, std::exchange(batch_->returned_count, 0))) {
+    const auto take_returned_frame = [&] {
+      port::BatchFrame& frame = batch_->frames[returned_index_++];
       returned_frames_.emplace_back(frame.bytes, frame.size);
+    };
+    while (returned_index_ < batch_->returned_count &&
+           static_cast<std::int32_t>(batch_->preceding_ring_counts[returned_index_] - ring_frame_count_) <= 0) {
+      take_returned_frame();
     }
-    return returned_frames_.empty() ? queue_.receive_frames() : returned_frames_;
+    if (!returned_frames_.empty()) return returned_frames_;
+    if (ring_frames_.empty()) ring_frames_ = queue_.receive_frames();
+    if (!ring_frames_.empty()) {
+      ++ring_frame_count_;
+      return std::exchange(ring_frames_, ring_frames_.subspan(1)).first(1);
+    }
+    // The ring was full, or another CPU is still writing the frame that was counted.
+    if (returned_index_ < batch_->returned_count) take_returned_frame();
+    return returned_frames_;
   }
 
   std::uint8_t* allocate_frame(std::size_t size) override {
@@ -41,19 +56,13 @@ class FeederQueue final : public port::Queue {
     return frame.bytes;
   }
 
-  // The kernel makes a batch's frames out of copies of one.
   void transmit_frames() override {
     if (batch_->frame_count == 0) return;
-    batch_->next_index = batch_->poll_start_time_ns = batch_->poll_end_time_ns = 0;
+    batch_->next_index = batch_->returned_count = returned_index_ = 0;
     batch_->needs_wake = false;
-    std::atomic_ref(batch_->is_in_progress).store(true);
-    *queue_.allocate_frame(1) = index_;
-    queue_.transmit_frames();
-    std::atomic_ref(batch_->is_in_progress).store(false);
-    const std::uint64_t start_time_ns = batch_->poll_start_time_ns;
-    const std::uint64_t end_time_ns =
-        batch_->poll_end_time_ns > start_time_ns ? batch_->poll_end_time_ns : port::to_kernel_time(Clock::now());
-    if (start_time_ns != 0) poll_time_ns_ += end_time_ns - start_time_ns;
+    while (batch_->next_index < batch_->frame_count && feed_frames()) {
+    }
+    poll_time_ns_ = batch_->poll_time_ns;
     discard_frames();
   }
 
@@ -69,10 +78,32 @@ class FeederQueue final : public port::Queue {
   Duration get_poll_time() const { return poll_time_ns_.load() * 1ns; }
 
  private:
+  // Feeds frames until the relay has kept all buffers, which the kernel makes out of copies of one frame. Returns false
+  // if it fed none.
+  bool feed_frames() {
+    const std::uint32_t first_index = batch_->next_index;
+    batch_->remaining_copy_count = kFeederBufferCount;
+    *queue_.allocate_frame(1) = index_;
+    queue_.transmit_frames();
+    // This thread may have moved to another CPU, while ksoftirqd finishes a poll on the previous one.
+    const std::atomic_ref owner(batch_->owner);
+    for (std::uint64_t value = owner; value == kLockedByProgram || !owner.compare_exchange_weak(value, kOwnedByThread);) {
+      value = owner;
+    }
+    if (std::exchange(batch_->has_fed_frame, false))
+      batch_->poll_time_ns += port::to_kernel_time(Clock::now()) - batch_->run_time_ns;
+    return batch_->next_index > first_index;
+  }
+
   std::uint8_t index_;
   port::XdpQueue queue_;
   FeederBatch* batch_ = nullptr;
   std::vector<MutableBytes> returned_frames_;
+  // Of the next returned frame in the batch.
+  std::uint32_t returned_index_ = 0;
+  // Those that receive_frames() has taken from the ring and not yet returned, and the number of earlier ones.
+  std::span<const MutableBytes> ring_frames_;
+  std::uint32_t ring_frame_count_ = 0;
   std::atomic<std::int64_t> poll_time_ns_ = 0;
 };
 
@@ -84,7 +115,7 @@ class Feeder final : public port::MultiQueuePort<FeederQueue, VethFeeder> {
     check_system_call(programs_ ? 0 : -1, "open the feeder's programs");
     programs_->rodata->queue_count = queue_count;
     bpf_map__set_max_entries(programs_->maps.batches, queue_count);
-    bpf_map__set_max_entries(programs_->maps.copies, kFeederBatchSize + 1);
+    bpf_map__set_max_entries(programs_->maps.copies, kFeederBufferCount + 1);
     port::load_with_rings(programs_->skeleton, programs_->maps.rings, *this);
     batches_.emplace(programs_->maps.batches);
     for (std::size_t index = 0; index < queue_count; ++index) queues[index].set_batch((*batches_)[index]);

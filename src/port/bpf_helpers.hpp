@@ -59,6 +59,16 @@ template <typename Batch>
   return bytes + 1 > get_frame_end(context) ? nullptr : find_element<Batch>(batches, bytes[0]);
 }
 
+// Replaces the context's frame. Returns false if its buffer is too small.
+[[gnu::always_inline]] inline bool store_frame(xdp_md* context, const BatchFrame& frame) {
+  uint64_t last_offset = frame.size - 1;
+  hide_from_optimizer(last_offset);
+  const long growth = last_offset + 1 - (get_frame_end(context) - get_frame(context));
+  return last_offset < sizeof(frame.bytes) &&
+         (growth == 0 || call_helper<BPF_FUNC_xdp_adjust_tail>(context, growth) == 0) &&
+         call_helper<BPF_FUNC_xdp_store_bytes>(context, 0UL, frame.bytes, last_offset + 1) == 0;
+}
+
 // For the program of a device map with `Capacity` + 1 entries. Turns a copy of a broadcast frame into the next frame of
 // `batch`. The last entry gets the original, which has no room to grow.
 template <uint32_t Capacity>
@@ -67,16 +77,7 @@ template <uint32_t Capacity>
   uint64_t index = batch.next_index++ - (Capacity - batch.frame_count);
   if (index >= batch.frame_count) return XDP_DROP;
   hide_from_optimizer(index);
-  if (index >= Capacity) return XDP_DROP;
-  const BatchFrame& frame = batch.frames[index];
-  uint64_t last_offset = frame.size - 1;
-  hide_from_optimizer(last_offset);
-  if (last_offset >= sizeof(frame.bytes) ||
-      call_helper<BPF_FUNC_xdp_adjust_tail>(context, last_offset + 1 - get_frame_size(context)) != 0) {
-    return XDP_DROP;
-  }
-  call_helper<BPF_FUNC_xdp_store_bytes>(context, 0UL, frame.bytes, last_offset + 1);
-  return XDP_PASS;
+  return index < Capacity && store_frame(context, batch.frames[index]) ? XDP_PASS : XDP_DROP;
 }
 
 }  // namespace pomona::port::bpf
