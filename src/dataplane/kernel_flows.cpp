@@ -217,12 +217,7 @@ void KernelFlows::lend_leg(Leg& leg) {
   entry.pin_token = to_underlying(inbound.pin_token);
   entry.engine_index = to_underlying(inbound.engine);
   entry.engine_port = get_tunnel_port(inbound.target_slot);
-  const std::uint32_t slot = to_underlying(*leg.slot);
-  const std::uint32_t peer_slot = leg.is_direct() ? to_underlying(inbound.target_slot) : port::kNoSlot;
-  if (std::exchange(entry.peer_slot, peer_slot) != peer_slot) {
-    store_if_changed(state_.peer_offsets[slot % port::kPeerOffsetCount],
-                     static_cast<std::int8_t>(leg.is_direct() ? peer_slot - slot : 0));
-  }
+  entry.peer_slot = leg.is_direct() ? to_underlying(inbound.target_slot) : port::kNoSlot;
   entry.peer_worker_index = get_steering_bucket(inbound.target_slot) % worker_count_;
   entry.leg_index = inbound.leg_index;
   entry.statistics = inbound.statistics;

@@ -97,7 +97,6 @@ struct KernelEngine {
 
 inline constexpr uint32_t kKernelEngineCount = 1024;
 inline constexpr uint32_t kKernelPeerCount = 8;
-inline constexpr uint32_t kPeerOffsetCount = 1 << 18;
 
 // A worker is overloaded when this many frames of calls wait for it. That can leave a gap in every stream, so it lasts
 // until each has had its next packet.
@@ -150,8 +149,14 @@ struct alignas(128) KernelWorker {
   uint64_t neighbor_macs[UINT16_MAX + 1];
   // By hash_address. Set for every engine, relay and witness that the worker has known.
   bool is_cluster_host[UINT16_MAX + 1];
-  // By slot, modulo the size: the low byte of the distance to a direct leg's peer, or 0. It is only a prefetch hint.
-  int8_t peer_offsets[kPeerOffsetCount];
+};
+
+// Per CPU: the slots of the frames that wait in the kernel's bulk queue, whose legs have not been loaded.
+struct QueuedSlots {
+  // That queue holds 16 frames, and is emptied when a further one arrives.
+  static constexpr uint32_t kCapacity = 17;
+  uint32_t count;
+  uint32_t slots[kCapacity];
 };
 
 // Per CPU.

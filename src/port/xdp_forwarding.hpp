@@ -280,16 +280,6 @@ inline uint64_t load_ownership(const volatile KernelLeg& leg) {
   return ownership;
 }
 
-// KernelLeg::peer_slot would be known only after the first cache miss. The legs of a call nearly always have
-// consecutive slots.
-inline void prefetch_peer_leg(const Pass& pass) {
-  uint64_t index = pass.slot;
-  hide_from_optimizer(index);
-  const int8_t offset = pass.worker->peer_offsets[index % kPeerOffsetCount];
-  if (offset == 0) return;
-  if (const auto* const peer = find_element<KernelLeg>(pass.legs, pass.slot + offset)) load_ownership(*peer);
-}
-
 // Sets kKernelBusy if KernelLeg::ownership still equals `ownership`, and a frame of `Path` need not wait for the
 // worker.
 template <Direction Path>
@@ -460,7 +450,6 @@ template <Direction Path>
 inline xdp_action forward_frame(Pass pass, Config& config, const volatile uint64_t& lease) {
   // The cache misses for the entry then overlap with those for the payload.
   const uint64_t ownership = load_ownership(*pass.leg);
-  if constexpr (Path == Direction::to_engine) prefetch_peer_leg(pass);
   MediaPacket packet;
   if (!parse_media<Path>(pass.context, config, packet) || !lock_leg<Path>(pass, config, ownership)) return XDP_PASS;
   const uint64_t permission = pass.worker->permission;

@@ -63,6 +63,11 @@ struct Attachment {
   XdpMode mode;
 };
 
+bool should_try_native_mode(const Interface& interface, const PortConfig& config) {
+  if (config.xdp_mode != XdpMode::automatic) return config.xdp_mode == XdpMode::native;
+  return !find_native_mode_obstacle(interface, count_cpus()) && prefers_native_mode(interface);
+}
+
 Attachment attach_to_interface(const bpf_program* program, const Interface& interface, const PortConfig& config) {
   const auto check_link = [&](Descriptor link, XdpMode mode) {
     if (link.get() >= 0) return Attachment{std::move(link), mode};
@@ -76,8 +81,7 @@ Attachment attach_to_interface(const bpf_program* program, const Interface& inte
     spdlog::warn("event=native_xdp_unavailable reason={:?}",
                  fmt::format("interface {:?} {}", interface.name, *obstacle));
   }
-  const bool prefers_native = config.xdp_mode == XdpMode::automatic ? !obstacle && prefers_native_mode(interface)
-                                                                    : config.xdp_mode == XdpMode::native;
+  const bool prefers_native = should_try_native_mode(interface, config);
   // Drivers such as i40e reset the port when it gains or loses its program, but not when the program is replaced.
   const std::string link_name = fmt::format("xdp-{}-{}", interface.index, prefers_native ? "native" : "generic");
   if (std::optional<Descriptor> link = take_stored_descriptor(link_name)) {
@@ -247,7 +251,15 @@ class XdpPort final : public MultiQueuePort<XdpQueue>, KernelForwarder {
       constants.first_addresses[index] = to_underlying(config_.local_addresses[index].first_address);
       constants.address_counts[index] = config_.local_addresses[index].address_count;
     }
+    // Only the program that forwards is verified with that code, which is most of the time that loading takes.
+    const bool forwards_in_bulk = group && should_try_native_mode(interface_, config_) &&
+                                  select_hook_mode(interface_, XdpMode::native, count_cpus()) == XdpMode::native;
+    constants.forwards_in_bulk = forwards_in_bulk;
+    bpf_program__set_autoload(programs_->progs.forward_queued_frame, forwards_in_bulk);
     load_with_rings(programs_->skeleton, programs_->maps.rings, *this);
+    if (forwards_in_bulk) {
+      fill_device_map(programs_->maps.bulk_queue, programs_->progs.forward_queued_frame, interface_.index);
+    }
   }
 
   const PortConfig config_;

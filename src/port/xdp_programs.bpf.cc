@@ -13,6 +13,8 @@ extern "C" {
 [[gnu::section(".rodata")]] const volatile uint32_t interface_index = 0;
 [[gnu::section(".rodata")]] const volatile uint32_t first_addresses[kMaxRangeCount] = {};
 [[gnu::section(".rodata")]] const volatile uint32_t address_counts[kMaxRangeCount] = {};
+// The interface takes redirected frames, so forward_queued_frame does the forwarding.
+[[gnu::section(".rodata")]] const volatile bool forwards_in_bulk = false;
 
 // See pack_lease.
 uint64_t lease;
@@ -21,6 +23,8 @@ POMONA_MAPPED_ARRAY(legs, KernelLeg);
 POMONA_MAPPED_ARRAY(workers, KernelWorker);
 POMONA_MAPPED_ARRAY(batches, TransmitBatch);
 POMONA_BPF_MAP(copies, BPF_MAP_TYPE_DEVMAP, bpf_devmap_val, 0);
+POMONA_BPF_MAP(bulk_queue, BPF_MAP_TYPE_DEVMAP, bpf_devmap_val, 0);
+POMONA_BPF_MAP(queued_slots, BPF_MAP_TYPE_PERCPU_ARRAY, QueuedSlots, 0);
 POMONA_BPF_MAP(counters, BPF_MAP_TYPE_PERCPU_ARRAY, KernelCounters, 0);
 }
 
@@ -78,6 +82,38 @@ constexpr uint64_t kMaxTimedDurationNs = 5000;
   cpu_counters.timed_duration_ns += duration_ns < kMaxTimedDurationNs ? duration_ns : kMaxTimedDurationNs;
 }
 
+// Nearly every access of a leg misses the cache and the TLB, and BPF has no prefetch instruction. These loads are
+// independent of each other, so their misses overlap. See journal/kernel-bulk-forwarding.md.
+[[gnu::always_inline]] void load_queued_legs() {
+  auto* const queued = find_element<QueuedSlots>(&queued_slots, 0);
+  if (queued == nullptr || queued->count == 0) return;
+  queued->count = 0;
+  // Entries beyond the count repeat the previous bulk's, and hit the cache.
+#pragma unroll
+  for (const uint32_t slot : queued->slots) {
+    if (const auto* const leg = find_element<KernelLeg>(&legs, slot)) load_ownership(*leg);
+  }
+#pragma unroll
+  for (const uint32_t slot : queued->slots) {
+    const auto* const leg = find_element<KernelLeg>(&legs, slot);
+    if (leg == nullptr) continue;
+    if (const auto* const peer = find_element<KernelLeg>(&legs, leg->peer_slot)) load_ownership(*peer);
+  }
+}
+
+// `slot` is that of find_slot().
+[[gnu::always_inline]] xdp_action move_frame(xdp_md* context, uint32_t queue_index, uint32_t slot,
+                                             Direction direction) {
+  const auto* const worker = find_element<KernelWorker>(&workers, queue_index);
+  if (worker == nullptr) return XDP_DROP;
+  FrameClass frame_class = classify_frame(context, forwarding, *worker, &legs);
+  const bool is_in_stream = find_element<KernelLeg>(&legs, slot) != nullptr && frame_class != FrameClass::other;
+  if (is_in_stream) frame_class = FrameClass::call;
+  copy_to_queue(context, queue_index, frame_class, is_in_stream ? slot : kNoSlot, direction);
+  return XDP_DROP;
+}
+
+// Returns XDP_TX or XDP_DROP.
 template <Direction Path>
 [[gnu::always_inline]] xdp_action forward_or_move(xdp_md* context, uint32_t queue_index) {
   const uint32_t slot = find_slot<Path>(context, forwarding);
@@ -86,24 +122,45 @@ template <Direction Path>
   auto* const cpu_counters = find_element<KernelCounters>(&counters, 0);
   if (worker == nullptr || cpu_counters == nullptr) return XDP_DROP;
   start_timing(*cpu_counters);
-  const bool is_rtp = leg != nullptr;
-  const xdp_action action = is_rtp ? forward_frame<Path>({.context = context,
-                                                          .leg = leg,
-                                                          .worker = worker,
-                                                          .counters = cpu_counters,
-                                                          .legs = &legs,
-                                                          .workers = &workers,
-                                                          .slot = slot},
-                                                         forwarding, lease)
-                                   : XDP_PASS;
+  if (forwards_in_bulk) load_queued_legs();
+  const xdp_action action = leg != nullptr ? forward_frame<Path>({.context = context,
+                                                                  .leg = leg,
+                                                                  .worker = worker,
+                                                                  .counters = cpu_counters,
+                                                                  .legs = &legs,
+                                                                  .workers = &workers,
+                                                                  .slot = slot},
+                                                                 forwarding, lease)
+                                           : XDP_PASS;
   if (action == XDP_TX) finish_timing(*cpu_counters);
-  if (action != XDP_PASS) return action;
-  FrameClass frame_class = classify_frame(context, forwarding, *worker, &legs);
-  const bool is_in_stream = is_rtp && frame_class != FrameClass::other;
-  if (is_in_stream) frame_class = FrameClass::call;
-  copy_to_queue(context, queue_index, frame_class, is_in_stream ? slot : kNoSlot, Path);
-  return XDP_DROP;
+  return action == XDP_PASS ? move_frame(context, queue_index, slot, Path) : action;
 }
+
+// Passes a frame that has the form of a leg's RTP to forward_queued_frame, and any other to a worker.
+template <Direction Path>
+[[gnu::always_inline]] xdp_action queue_or_move(xdp_md* context, uint32_t queue_index) {
+  const uint32_t slot = find_slot<Path>(context, forwarding);
+  auto* const queued = find_element<QueuedSlots>(&queued_slots, 0);
+  // An interface may refuse a redirected frame of several buffers. Such a frame is too large to forward anyway.
+  const uint64_t size = get_frame_end(context) - get_frame(context);
+  if (slot == kNoSlot || queued == nullptr || get_frame_size(context) != size) {
+    return move_frame(context, queue_index, slot, Path);
+  }
+  uint64_t index = queued->count;
+  hide_from_optimizer(index);
+  if (index < QueuedSlots::kCapacity) {
+    queued->slots[index] = slot;
+    queued->count = index + 1;
+  }
+  return call_helper<BPF_FUNC_redirect_map, xdp_action>(&bulk_queue, 0UL, uint64_t{XDP_DROP});
+}
+
+template <Direction Path>
+[[gnu::always_inline]] xdp_action receive_datagram(xdp_md* context, uint32_t queue_index) {
+  return forwards_in_bulk ? queue_or_move<Path>(context, queue_index) : forward_or_move<Path>(context, queue_index);
+}
+
+[[gnu::always_inline]] uint32_t select_queue(uint32_t port) { return port / 2 % kBucketCount % queue_count; }
 
 // Up to the end of a UDP header that follows a VLAN tag and the longest IPv4 options.
 constexpr uint32_t kMaxHeaderSize = ETH_HLEN + kVlanTagSize + 60 + sizeof(udphdr);
@@ -139,14 +196,14 @@ template <bool IsInPlace>
   const auto* const udp = reinterpret_cast<const udphdr*>(ipv4_payload);
   const bool has_port = (swap_bytes(ipv4->frag_off) & kFragmentMask) == 0 && udp + 1 <= frame_end;
   const uint32_t port = has_port ? swap_bytes(udp->dest) : 0;
-  const uint32_t queue_index = port / 2 % kBucketCount % queue_count;
+  const uint32_t queue_index = select_queue(port);
   if (!IsInPlace || port == 0 || forwarding.address_count == 0 || vlan_id != forwarding.vlan_id ||
       is_tagged != (vlan_id != 0)) {
     copy_to_queue(context, queue_index, FrameClass::other);
     return XDP_DROP;
   }
-  return port < forwarding.first_port ? forward_or_move<Direction::to_remote>(context, queue_index)
-                                      : forward_or_move<Direction::to_engine>(context, queue_index);
+  return port < forwarding.first_port ? receive_datagram<Direction::to_remote>(context, queue_index)
+                                      : receive_datagram<Direction::to_engine>(context, queue_index);
 }
 
 }  // namespace
@@ -168,6 +225,18 @@ extern "C" [[gnu::section("xdp.frags")]] int receive_frame(xdp_md* context) {
   if (size < ETH_HLEN || size > kMaxHeaderSize) return XDP_PASS;
   call_helper<BPF_FUNC_xdp_load_bytes>(context, 0UL, headers, size);
   return dispatch_frame<false>(context, headers, headers + kMaxHeaderSize);
+}
+
+// Runs for each frame that queue_or_move has queued, when the kernel passes up to 16 of them to the interface's driver.
+// That is within the poll in which they arrived.
+extern "C" [[gnu::section("xdp.frags/devmap")]] int forward_queued_frame(xdp_md* context) {
+  const UdpHeaders* const headers = find_udp_headers(context, forwarding, 0);
+  if (headers == nullptr) return XDP_DROP;
+  const uint32_t port = swap_bytes(headers->udp.dest);
+  const xdp_action action = port < forwarding.first_port
+                                ? forward_or_move<Direction::to_remote>(context, select_queue(port))
+                                : forward_or_move<Direction::to_engine>(context, select_queue(port));
+  return action == XDP_TX ? XDP_PASS : XDP_DROP;
 }
 
 // The transmit hook. It runs on the port's TAP device, inside the write() of a queue, and the kernel passes the frame
