@@ -87,7 +87,8 @@ class FeederQueue final : public port::Queue {
     queue_.transmit_frames();
     // This thread may have moved to another CPU, while ksoftirqd finishes a poll on the previous one.
     const std::atomic_ref owner(batch_->owner);
-    for (std::uint64_t value = owner; value == kLockedByProgram || !owner.compare_exchange_weak(value, kOwnedByThread);) {
+    for (std::uint64_t value = owner;
+         value == kLockedByProgram || !owner.compare_exchange_weak(value, kOwnedByThread);) {
       value = owner;
     }
     if (std::exchange(batch_->has_fed_frame, false))

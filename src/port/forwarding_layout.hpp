@@ -157,6 +157,8 @@ struct QueuedSlots {
   static constexpr uint32_t kCapacity = 17;
   uint32_t count;
   uint32_t slots[kCapacity];
+  // When the previous legs were loaded. That is within the poll in which their frames leave.
+  uint64_t load_time_ns;
 };
 
 // Per CPU.

@@ -165,7 +165,11 @@ struct MediaPacket {
   continuity::SteadyPacket fields;
   // Of the whole RTP packet.
   uint32_t size;
-  // Of the bytes after the fixed RTP header.
+  // The first byte, and the marker bit of the second.
+  uint8_t flags;
+  uint8_t marker;
+  // Of the fixed RTP header as it arrived, and of the bytes after it.
+  uint64_t rtp_header_sum;
   uint64_t tail_sum;
 };
 
@@ -208,8 +212,12 @@ inline bool parse_media(xdp_md* context, Config& config, MediaPacket& packet) {
   if (header_size > packet.size) return false;
   packet.fields = {swap_bytes(rtp.ssrc), swap_bytes(rtp.timestamp), swap_bytes(rtp.sequence_number),
                    static_cast<uint16_t>(packet.size - header_size), static_cast<uint8_t>(rtp.marker_and_type & 0x7f)};
+  packet.flags = rtp.flags;
+  packet.marker = rtp.marker_and_type & 0x80;
+  packet.rtp_header_sum = sum_words<sizeof(RtpHeader)>(media);
+  hide_from_optimizer(packet.rtp_header_sum);
   // If a frame pointer outlived the loop, the verifier would check the rest of the program once per frame size.
-  uint64_t header_sum = sum_udp_headers(*headers) + sum_words<kTunnelSize + sizeof(RtpHeader)>(headers + 1);
+  uint64_t header_sum = sum_udp_headers(*headers) + sum_words<kTunnelSize>(headers + 1) + packet.rtp_header_sum;
   uint64_t checksum = headers->udp.check;
   hide_from_optimizer(header_sum);
   hide_from_optimizer(checksum);
@@ -217,17 +225,19 @@ inline bool parse_media(xdp_md* context, Config& config, MediaPacket& packet) {
   return checksum == 0 || fold_sum(header_sum + packet.tail_sum) == 0xffff;
 }
 
-// Adds or removes the space for the tunnel header, and writes the Ethernet, IPv4 and UDP headers without a UDP
-// checksum. Returns nullptr if the driver has left no headroom.
+// Adds or removes the space for the tunnel header, and writes the Ethernet, IPv4 and UDP headers. `payload_sum` is that
+// of the new UDP payload. Returns nullptr if the driver has left no headroom. The sums come from values and not from
+// the frame, because a load that spans two recent stores waits for both.
 template <long InputTunnelSize, long TunnelSize>
-inline UdpHeaders* replace_headers(xdp_md* context, Config& config, const Route& route, uint32_t media_size) {
+inline UdpHeaders* replace_headers(const Pass& pass, Config& config, const Route& route, uint32_t media_size,
+                                   uint64_t payload_sum) {
   constexpr uint8_t kExpeditedForwarding = 46 << 2;
   constexpr uint16_t kDontFragment = 0x4000;
   if (InputTunnelSize != TunnelSize &&
-      call_helper<BPF_FUNC_xdp_adjust_head>(context, InputTunnelSize - TunnelSize) != 0) {
+      call_helper<BPF_FUNC_xdp_adjust_head>(pass.context, InputTunnelSize - TunnelSize) != 0) {
     return nullptr;
   }
-  UdpHeaders* const headers = find_udp_headers(context, config, TunnelSize + sizeof(RtpHeader));
+  UdpHeaders* const headers = find_udp_headers(pass.context, config, TunnelSize + sizeof(RtpHeader));
   if (headers == nullptr) return nullptr;
   uint8_t* const frame = reinterpret_cast<uint8_t*>(headers) - get_ethernet_size(config);
   store_mac(frame, route.destination_mac);
@@ -239,26 +249,27 @@ inline UdpHeaders* replace_headers(xdp_md* context, Config& config, const Route&
     ethernet_end[-2] = swap_bytes(config.vlan_id);
   }
   const uint16_t udp_size = sizeof(udphdr) + TunnelSize + media_size;
+  const uint16_t ipv4_size = sizeof(iphdr) + udp_size;
+  // Until they are swapped, the sums of the headers are in host byte order.
+  const uint64_t common_sum = uint64_t{route.source_address} + route.destination_address + IPPROTO_UDP;
+  const uint16_t ipv4_sum =
+      fold_sum(common_sum + (0x4500 | kExpeditedForwarding) + ipv4_size + pass.epoch + kDontFragment + (IPDEFTTL << 8));
   headers->ipv4 = {.ihl = 5,
                    .version = 4,
                    .tos = kExpeditedForwarding,
-                   .tot_len = swap_bytes(static_cast<uint16_t>(sizeof(iphdr) + udp_size)),
+                   .tot_len = swap_bytes(ipv4_size),
+                   .id = swap_bytes(pass.epoch),
                    .frag_off = swap_bytes(kDontFragment),
                    .ttl = IPDEFTTL,
-                   .protocol = IPPROTO_UDP};
+                   .protocol = IPPROTO_UDP,
+                   .check = static_cast<uint16_t>(~swap_bytes(ipv4_sum))};
   headers->ipv4.saddr = swap_bytes(route.source_address);
   headers->ipv4.daddr = swap_bytes(route.destination_address);
-  headers->udp = {swap_bytes(route.source_port), swap_bytes(route.destination_port), swap_bytes(udp_size), 0};
+  const uint16_t udp_sum = fold_sum(common_sum + route.source_port + route.destination_port + 2 * udp_size);
+  const uint16_t checksum = ~fold_sum(swap_bytes(udp_sum) + payload_sum);
+  headers->udp = {swap_bytes(route.source_port), swap_bytes(route.destination_port), swap_bytes(udp_size),
+                  checksum == 0 ? uint16_t{0xffff} : checksum};
   return headers;
-}
-
-// `HeaderSize` is that of the tunnel and RTP headers.
-template <int HeaderSize>
-inline void finish_headers(UdpHeaders& headers, uint16_t epoch, uint64_t tail_sum) {
-  headers.ipv4.id = swap_bytes(epoch);
-  headers.ipv4.check = ~fold_sum(sum_words<sizeof(iphdr)>(&headers.ipv4));
-  const uint16_t checksum = ~fold_sum(sum_udp_headers(headers) + sum_words<HeaderSize>(&headers + 1) + tail_sum);
-  headers.udp.check = checksum == 0 ? 0xffff : checksum;
 }
 
 // The rule of Worker::is_overtaken.
@@ -336,16 +347,19 @@ inline xdp_action forward_to_engine(const Pass& pass, Config& config, MediaPacke
   }
   record_arrival(pass, packet, get_source_mac(*headers, config));
 
-  headers = replace_headers<0, sizeof(TunnelHeader)>(pass.context, config, route, packet.size);
-  if (headers == nullptr) return XDP_DROP;
-  *reinterpret_cast<TunnelHeader*>(headers + 1) = {
+  const TunnelHeader tunnel{
       kTunneledRtp,
       leg.leg_index,
       swap_bytes(config.group),
       swap_bytes(epoch),
       swap_bytes(pass.slot),
       {swap_bytes(static_cast<uint32_t>(leg.pin_token >> 32)), swap_bytes(static_cast<uint32_t>(leg.pin_token))}};
-  finish_headers<sizeof(TunnelHeader) + sizeof(RtpHeader)>(*headers, pass.epoch, packet.tail_sum);
+  const uint64_t tunnel_sum = uint64_t{tunnel.epoch} + tunnel.slot + tunnel.pin_token[0] + tunnel.pin_token[1] +
+                              tunnel.group + (tunnel.leg_index << 8 | tunnel.version_and_type);
+  headers = replace_headers<0, sizeof(TunnelHeader)>(pass, config, route, packet.size,
+                                                     tunnel_sum + packet.rtp_header_sum + packet.tail_sum);
+  if (headers == nullptr) return XDP_DROP;
+  *reinterpret_cast<TunnelHeader*>(headers + 1) = tunnel;
   ++pass.counters->to_engine_packet_count;
   return XDP_TX;
 }
@@ -371,14 +385,15 @@ inline xdp_action send_to_remote(const Pass& pass, Config& config, MediaPacket p
   leg.stream_validity = StreamValidity::own_epoch;
   ++leg.sent_packet_count;
 
-  UdpHeaders* const headers = replace_headers<InputTunnelSize, 0>(pass.context, config, route, packet.size);
+  const RtpHeader rtp{packet.flags, static_cast<uint8_t>(packet.marker | packet.fields.payload_type),
+                      swap_bytes(packet.fields.sequence_number), swap_bytes(packet.fields.timestamp),
+                      swap_bytes(leg.ssrc)};
+  const uint64_t rtp_sum =
+      uint64_t{rtp.timestamp} + rtp.ssrc + rtp.sequence_number + (rtp.marker_and_type << 8 | rtp.flags);
+  UdpHeaders* const headers =
+      replace_headers<InputTunnelSize, 0>(pass, config, route, packet.size, rtp_sum + packet.tail_sum);
   if (headers == nullptr) return XDP_DROP;
-  auto& rtp = *reinterpret_cast<RtpHeader*>(headers + 1);
-  rtp.marker_and_type = (rtp.marker_and_type & 0x80) | packet.fields.payload_type;
-  rtp.sequence_number = swap_bytes(packet.fields.sequence_number);
-  rtp.timestamp = swap_bytes(packet.fields.timestamp);
-  rtp.ssrc = swap_bytes(leg.ssrc);
-  finish_headers<sizeof(RtpHeader)>(*headers, pass.epoch, packet.tail_sum);
+  *reinterpret_cast<RtpHeader*>(headers + 1) = rtp;
   ++pass.counters->to_remote_packet_count;
   return XDP_TX;
 }
@@ -454,7 +469,8 @@ inline xdp_action forward_frame(Pass pass, Config& config, const volatile uint64
   if (!parse_media<Path>(pass.context, config, packet) || !lock_leg<Path>(pass, config, ownership)) return XDP_PASS;
   const uint64_t permission = pass.worker->permission;
   pass.epoch = permission;
-  pass.now_ns = read_time_ns(config, *pass.worker);
+  // The worker may have become active since `now_ns` was read.
+  if (pass.now_ns < pass.worker->activation_time_ns) pass.now_ns = read_time_ns(config, *pass.worker);
   xdp_action action = XDP_PASS;
   const bool has_lease =
       is_lease_valid(lease, pass.epoch, pass.now_ns + kLeaseMarginNs) ||

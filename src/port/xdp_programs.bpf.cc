@@ -84,21 +84,30 @@ constexpr uint64_t kMaxTimedDurationNs = 5000;
 
 // Nearly every access of a leg misses the cache and the TLB, and BPF has no prefetch instruction. These loads are
 // independent of each other, so their misses overlap. See journal/kernel-bulk-forwarding.md.
-[[gnu::always_inline]] void load_queued_legs() {
-  auto* const queued = find_element<QueuedSlots>(&queued_slots, 0);
-  if (queued == nullptr || queued->count == 0) return;
-  queued->count = 0;
+[[gnu::always_inline]] void load_queued_legs(const QueuedSlots& queued) {
   // Entries beyond the count repeat the previous bulk's, and hit the cache.
 #pragma unroll
-  for (const uint32_t slot : queued->slots) {
+  for (const uint32_t slot : queued.slots) {
     if (const auto* const leg = find_element<KernelLeg>(&legs, slot)) load_ownership(*leg);
   }
 #pragma unroll
-  for (const uint32_t slot : queued->slots) {
+  for (const uint32_t slot : queued.slots) {
     const auto* const leg = find_element<KernelLeg>(&legs, slot);
     if (leg == nullptr) continue;
     if (const auto* const peer = find_element<KernelLeg>(&legs, leg->peer_slot)) load_ownership(*peer);
   }
+}
+
+// Returns the time for the current frame. For the first frame of a bulk, it also loads the legs of all.
+[[gnu::always_inline]] uint64_t begin_frame(const KernelWorker& worker) {
+  auto* const queued = forwards_in_bulk ? find_element<QueuedSlots>(&queued_slots, 0) : nullptr;
+  if (queued == nullptr) return read_time_ns(forwarding, worker);
+  if (queued->count > 0) {
+    queued->count = 0;
+    load_queued_legs(*queued);
+    queued->load_time_ns = read_time_ns(forwarding, worker);
+  }
+  return queued->load_time_ns;
 }
 
 // `slot` is that of find_slot().
@@ -122,13 +131,13 @@ template <Direction Path>
   auto* const cpu_counters = find_element<KernelCounters>(&counters, 0);
   if (worker == nullptr || cpu_counters == nullptr) return XDP_DROP;
   start_timing(*cpu_counters);
-  if (forwards_in_bulk) load_queued_legs();
   const xdp_action action = leg != nullptr ? forward_frame<Path>({.context = context,
                                                                   .leg = leg,
                                                                   .worker = worker,
                                                                   .counters = cpu_counters,
                                                                   .legs = &legs,
                                                                   .workers = &workers,
+                                                                  .now_ns = begin_frame(*worker),
                                                                   .slot = slot},
                                                                  forwarding, lease)
                                            : XDP_PASS;
