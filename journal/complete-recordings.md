@@ -23,5 +23,7 @@ The announcements carry an attribute that promises the deletion, so older files 
 
 The successor of a killed engine must end files that had no packet buffered, such as a paused recording's. So each round of writes leaves an empty write per open file in the ring, whose format stays the same.
 
-An unfinished part is accepted if the next part or the call's end follows within 1 s. Otherwise every export after the loss of a host would need `--allow-missing`, which also hides missing parts.
-That second is the failover's own gap, plus up to 250 ms of buffer.
+At first, an unfinished part was accepted if the next part or the call's end followed within 1 s, so that an export after the loss of a host needed no `--allow-missing`.
+That second [hid forwarded audio](bugs/export-accepts-unfinished-parts.md), and the tolerance is gone. `--allow-missing` prints each omission, so it hides nothing.
+
+rtpengine's files need no record of ours. It closes the pcap file before it appends `call start time:` to the metadata, so that line is its end record, also in the files of earlier releases.

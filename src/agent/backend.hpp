@@ -62,6 +62,14 @@ struct CallBinding {
   Result<> recording_status;
 };
 
+// Of the disk to which the engine records.
+struct DiskStatus {
+  // Whether the recordings in progress can continue for a few seconds.
+  Result<> result;
+  // The free space is below the reserve for other programs, so nothing may be recorded. `result` is then an error.
+  bool is_exhausted = false;
+};
+
 // It is used on a thread of its own. While the engine does not answer, requests wait.
 class Backend {
  public:
@@ -70,12 +78,14 @@ class Backend {
   // Calls `handle_result` once; after a deletion, only with an error. delete_call follows, also after an error.
   virtual void create_call(CallRequest request, std::function<void(Result<CallBinding>)> handle_result) = 0;
   virtual void delete_call(const std::string& name) = 0;
+  // Finishes the file of a call whose setup has succeeded. Its audio goes on.
+  virtual void stop_recording(const std::string& name) = 0;
   // Calls `handle_completion` once the engine has executed all requests, or has stopped answering.
   virtual void flush_requests(std::function<void()> handle_completion) = 0;
   // Fails while an overdue request holds up the setup of such a call. Any thread may call it.
   virtual Result<> get_setup_status(bool is_recorded) const = 0;
-  // Returns whether the recordings in progress can continue. Any thread may call it.
-  virtual Result<> get_recording_status() const = 0;
+  // Any thread may call it.
+  virtual DiskStatus get_disk_status() const = 0;
 };
 
 using BackendFactory = std::function<std::unique_ptr<Backend>(net::EventLoop&)>;

@@ -82,6 +82,11 @@ void BackendCall::delete_call() {
   driver_.backend_loop_.post_task(std::bind_front(&Backend::delete_call, driver_.backend_.get(), name_));
 }
 
+void BackendCall::stop_recording() {
+  binding_.recording_path.clear();
+  driver_.backend_loop_.post_task(std::bind_front(&Backend::stop_recording, driver_.backend_.get(), name_));
+}
+
 void BackendCall::send_packet(std::size_t party_index, Bytes packet) {
   if (status_ == Status::ready) sockets_[party_index]->send_datagram(packet);
 }

@@ -32,7 +32,7 @@ class BackendDriver {
   // Returns whether a setup has failed since the last time, even that of a call that has been destroyed.
   bool take_refusal_flag() { return std::exchange(has_refusal_, false); }
   Result<> get_setup_status(bool is_recorded) const { return backend_->get_setup_status(is_recorded); }
-  Result<> get_recording_status() const { return backend_->get_recording_status(); }
+  DiskStatus get_disk_status() const { return backend_->get_disk_status(); }
 
  private:
   friend class BackendCall;
@@ -86,7 +86,9 @@ class BackendCall {
   Status get_status() const { return status_; }
   // Returns the cause of Status::failed.
   const std::string& get_error() const { return error_; }
-  // These two require Status::ready.
+  // These four require Status::ready.
+  bool is_recording() const { return !binding_.recording_path.empty(); }
+  void stop_recording();
   const CallBinding& get_binding() const { return binding_; }
   std::uint16_t get_party_port(std::size_t party_index) const { return party_ports_[party_index]; }
 

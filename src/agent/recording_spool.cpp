@@ -105,7 +105,7 @@ void RecordingSpool::check_recording(CallBinding binding, std::function<void(con
   });
 }
 
-Result<> RecordingSpool::get_status() const {
+DiskStatus RecordingSpool::get_status() const {
   const std::scoped_lock lock(mutex_);
   return status_;
 }
@@ -129,12 +129,14 @@ void RecordingSpool::scan_directory() {
 }
 
 Result<> RecordingSpool::check_space() {
-  Result<> status;
+  DiskStatus status;
   if (std::error_code error; exists(directory_, error)) {
-    status = audio::check_recording_space(directory_, open_recording_count_ + 1);
+    status.result = audio::check_recording_space(directory_, open_recording_count_ + 1);
+    status.is_exhausted = !status.result && !audio::check_recording_space(directory_, 0);
   }
   const std::scoped_lock lock(mutex_);
-  return status_ = status;
+  status_ = status;
+  return status.result;
 }
 
 }  // namespace pomona::agent

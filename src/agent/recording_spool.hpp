@@ -24,8 +24,8 @@ class RecordingSpool {
 
   // Checks the new file of `binding`, and passes `binding` with the outcome to `handle_result`, on the spool's thread.
   void check_recording(CallBinding binding, std::function<void(const CallBinding&)> handle_result);
-  // Returns whether the disk had room for the recordings in progress when it was last checked.
-  Result<> get_status() const;
+  // Returns the result of the last check.
+  DiskStatus get_status() const;
 
  private:
   void scan_directory();
@@ -35,7 +35,7 @@ class RecordingSpool {
   std::size_t open_recording_count_ = 0;
   bool has_logged_error_ = false;
   mutable std::mutex mutex_;
-  Result<> status_;
+  DiskStatus status_;
   net::EventLoop loop_;
   net::Timer timer_;
   std::jthread thread_;

@@ -14,7 +14,8 @@ constexpr std::size_t kMaxQueuedCommandCount = 65536;
 // That many of the longest names fit in one datagram.
 constexpr int kMaxListedCallCount = 250;
 
-// Each call has at most one unanswered command, because rtpengine's threads may execute two in either order.
+// Each call has at most one unanswered command, because rtpengine's threads may execute two in either order. That does
+// no harm to a "stop recording" and a "delete".
 class RtpengineBackend final : public Backend {
  public:
   RtpengineBackend(const RtpengineConfig& config, Ipv4Address media_address, net::EventLoop& loop)
@@ -33,6 +34,14 @@ class RtpengineBackend final : public Backend {
     if (const Result<> status = request.is_recorded ? get_setup_status(true) : Result<>{}; !status) {
       return handle_result(tl::make_unexpected(status.error()));
     }
+    // Even a recording that is stopped at once leaves files.
+    if (const DiskStatus disk = request.is_recorded ? spool_.get_status() : DiskStatus{}; disk.is_exhausted) {
+      request.is_recorded = false;
+      handle_result = [disk, handle_result = std::move(handle_result)](Result<CallBinding> binding) {
+        if (binding) binding->recording_status = disk.result;
+        handle_result(std::move(binding));
+      };
+    }
     const std::string name = request.name += name_suffix_;
     Call& call = calls_.emplace(name, Call{Negotiation(std::move(request)), std::move(handle_result)}).first->second;
     if (is_started_) continue_setup(call, Priority::normal);
@@ -44,6 +53,12 @@ class RtpengineBackend final : public Backend {
     Call& call = entry->second;
     call.is_deleted = true;
     if (!call.handle_result) send_deletion(entry->first, call.negotiation.get_request().is_recorded);
+  }
+
+  void stop_recording(const std::string& name) override {
+    client_.send_command(
+        {{"command", "stop recording"}, {"call-id", name + name_suffix_}}, Priority::normal, [](const Reply&) {},
+        /*may_block=*/true);
   }
 
   void flush_requests(std::function<void()> handle_completion) override {
@@ -59,7 +74,7 @@ class RtpengineBackend final : public Backend {
         kTimeoutMs);
   }
 
-  Result<> get_recording_status() const override { return spool_.get_status(); }
+  DiskStatus get_disk_status() const override { return spool_.get_status(); }
 
  private:
   struct Call {

@@ -102,6 +102,7 @@ void Session::set_description(const engine::SessionDescription& description, Tim
   reporter_.set_description(description);
   context_.due_sessions.insert(index_);
   admission_ = {};
+  if (!description.is_tentative) is_recording_promised_ = description.call.service().record();
   if (keeps_call) {
     description_ = description;
     return update_load(call_->get_status());
@@ -116,6 +117,7 @@ void Session::set_description(const engine::SessionDescription& description, Tim
   set_slow_setup(has_slow_setup);
   description_ = description;
   request_ = std::move(request);
+  is_recording_promised_ &= request_->is_recorded;
   for (std::size_t index = 0; index < kPartyCount; ++index)
     unwrapped_types_[index] = list_unwrapped_types(*request_, index);
   prompt_.reset();
@@ -316,10 +318,12 @@ void Session::handle_tick(TimePoint now) {
 
 void Session::serve_ready_call(TimePoint now) {
   release_held_packets(now);
+  const bool has_input = std::exchange(route_->has_input, 0) != 0;
   if (request_->is_recorded) {
-    const Result<> disk_status = context_.driver.get_recording_status();
-    if (!recording_status_ && disk_status && now >= create_time_ + kRecordingRetryInterval) return create_call(now);
-    if (recording_status_) recording_status_ = disk_status;
+    const DiskStatus disk = context_.driver.get_disk_status();
+    const bool may_retry = !recording_status_ && disk.result && now >= create_time_ + kRecordingRetryInterval;
+    check_recording(disk, has_input);
+    if (may_retry) return create_call(now);
   }
   // A recording error tells the relay that the call has audio, so any other error takes precedence.
   std::optional<Result<>> status = prompt_ ? prompt_->player.poll_status(now) : Result<>();
@@ -333,10 +337,22 @@ void Session::serve_ready_call(TimePoint now) {
     send_prompt(now);
     context_.due_sessions.insert(index_);
   }
-  if (std::exchange(route_->has_input, 0) != 0) last_input_time_ = now;
+  if (has_input) last_input_time_ = now;
   if (now < last_input_time_ + kKeepaliveInterval) return;
   last_input_time_ = now;
   call_->send_keepalive();
+}
+
+void Session::check_recording(const DiskStatus& disk, bool has_input) {
+  if (recording_status_) recording_status_ = disk.result;
+  if (recording_status_) is_recording_promised_ = true;
+  // rtpengine would write until the disk is full, and a voter on that disk could then sync nothing.
+  if (disk.is_exhausted && call_->is_recording()) call_->stop_recording();
+  if (call_->is_recording() || !is_recording_promised_ || has_lost_packets_) return;
+  has_lost_packets_ = has_input;
+  if (has_lost_packets_) return reporter_.add_recording("");
+  // The relay moves such a call at once, so the report of its first packet cannot wait for the sweep.
+  context_.due_sessions.insert(index_);
 }
 
 void Session::send_prompt(TimePoint now) {

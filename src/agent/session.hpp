@@ -80,6 +80,8 @@ class Session final : private BackendCall::Observer {
   void send_packet(std::size_t party_index, Bytes packet, TimePoint now);
   void send_output(std::size_t party_index, MutableBytes packet, TimePoint now);
   void serve_ready_call(TimePoint now);
+  // `has_input` says whether the engine has got a packet since the previous call.
+  void check_recording(const DiskStatus& disk, bool has_input);
   void send_prompt(TimePoint now);
 
   SessionContext& context_;
@@ -112,6 +114,9 @@ class Session final : private BackendCall::Observer {
   std::optional<PromptSource> prompt_;
   // The first error of the present call's recording.
   Result<> recording_status_;
+  // A client has been told that the call is recorded, so a packet that is in no file counts as lost.
+  bool is_recording_promised_ = false;
+  bool has_lost_packets_ = false;
   TimePoint create_time_;
   TimePoint status_change_time_;
   TimePoint last_input_time_;

@@ -3,8 +3,13 @@
 namespace pomona::recording {
 namespace {
 
-// Covers a backlog of 30 s, which starts an anchor for each kMaxDeviation.
-constexpr std::size_t kMaxCandidateCount = 64;
+constexpr Duration kMaxBacklog = 30s;
+// A backlog starts an anchor for each kMaxDeviation.
+constexpr std::size_t kMaxCandidateCount = kMaxBacklog / ChannelDecoder::kMaxDeviation + 4;
+// An engine has read its backlog, and received the next packet, within this time.
+constexpr Duration kMaxBurstDuration = 100ms;
+// The packets of this time show how late their anchor was. The drift of the sender's clock is still negligible.
+constexpr Duration kDelayWindow = 10s;
 
 std::int64_t count_ticks(const AudioPacket& from, const AudioPacket& to) {
   return static_cast<std::int32_t>(to.rtp.header.timestamp - from.rtp.header.timestamp);
@@ -24,10 +29,22 @@ bool steps_back(const AudioPacket& previous, const AudioPacket& packet) {
          static_cast<std::int16_t>(packet.rtp.header.sequence_number - previous.rtp.header.sequence_number) > 0;
 }
 
+// Returns how much longer `anchor` was on its way than `packet`, which has the same source.
+std::chrono::microseconds measure_delay(const AudioPacket& anchor, const AudioPacket& packet) {
+  return anchor.arrival_time + count_ticks(anchor, packet) * 1'000'000us / anchor.codec->clock_rate() -
+         packet.arrival_time;
+}
+
 std::chrono::microseconds measure_deviation(const AudioPacket& anchor, const AudioPacket& packet) {
-  if (!has_same_source(anchor, packet)) return std::chrono::microseconds::max();
-  return abs(anchor.arrival_time + count_ticks(anchor, packet) * 1'000'000us / anchor.codec->clock_rate() -
-             packet.arrival_time);
+  return has_same_source(anchor, packet) ? abs(measure_delay(anchor, packet)) : std::chrono::microseconds::max();
+}
+
+// Returns whether `anchor` was delayed until `next_anchor` arrived, or longer. Otherwise the timestamps have jumped.
+bool starts_backlog(const AudioPacket& anchor, const AudioPacket& next_anchor) {
+  if (&anchor >= &next_anchor || !has_same_source(anchor, next_anchor) || count_ticks(anchor, next_anchor) <= 0)
+    return false;
+  const std::chrono::microseconds delay = measure_delay(anchor, next_anchor);
+  return anchor.arrival_time + kMaxBurstDuration > next_anchor.arrival_time && delay > 0s && delay <= kMaxBacklog;
 }
 
 // Returns, for each packet, the one from whose arrival time its timestamp counts.
@@ -59,7 +76,23 @@ std::vector<const AudioPacket*> select_anchors(const std::vector<AudioPacket>& p
     }
     candidates.push_back(index);
   }
+  // A stall at the source's first packet has no earlier anchor.
+  for (std::size_t index = anchors.size(); index > 1; --index) {
+    if (starts_backlog(*anchors[index - 2], *anchors[index - 1])) anchors[index - 2] = anchors[index - 1];
+  }
   return anchors;
+}
+
+// Returns, for each of `anchors`, how much later it has arrived than the quickest packet that follows its clock.
+std::map<const AudioPacket*, std::chrono::microseconds> measure_anchor_delays(
+    const std::vector<AudioPacket>& packets, const std::vector<const AudioPacket*>& anchors) {
+  std::map<const AudioPacket*, std::chrono::microseconds> delays;
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    const AudioPacket& anchor = *anchors[index];
+    if (packets[index].arrival_time > anchor.arrival_time + kDelayWindow) continue;
+    delays[&anchor] = std::max(delays[&anchor], measure_delay(anchor, packets[index]));
+  }
+  return delays;
 }
 
 }  // namespace
@@ -74,10 +107,11 @@ ChannelDecoder::ChannelDecoder(const std::vector<AudioPacket>& packets, const co
                                int sample_rate, std::chrono::microseconds start_time)
     : codecs_(codecs), sample_rate_(sample_rate) {
   const std::vector<const AudioPacket*> anchors = select_anchors(packets);
+  const auto delays = measure_anchor_delays(packets, anchors);
   packets_.reserve(packets.size());
   for (std::size_t index = 0; index < packets.size(); ++index) {
     const AudioPacket& anchor = *anchors[index];
-    const std::int64_t sample_index = (anchor.arrival_time - start_time) * sample_rate / 1s +
+    const std::int64_t sample_index = (anchor.arrival_time - delays.at(&anchor) - start_time) * sample_rate / 1s +
                                       count_ticks(anchor, packets[index]) * sample_rate / anchor.codec->clock_rate();
     const bool continues_run = index > 0 && anchors[index - 1] == &anchor;
     packets_.push_back(

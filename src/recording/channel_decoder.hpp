@@ -9,7 +9,7 @@
 namespace pomona::recording {
 
 // A packet's time follows from its RTP timestamp, so jitter and reordering leave no trace, and lost or omitted packets
-// leave silence. It follows from the arrival only where the source starts or changes.
+// leave silence. It follows from the arrivals only where the source starts or changes.
 class ChannelDecoder {
  public:
   // Timestamps that deviate further from the arrival times have jumped.
@@ -17,9 +17,16 @@ class ChannelDecoder {
   // After a longer gap, which exceeds that of Opus's silence suppression, the decoders start anew.
   static constexpr Duration kMaxDecoderGap = 500ms;
 
-  // The first sample is that of `start_time`, which no packet precedes. `packets` and `codecs` must outlive this.
+  // Sample 0 is that of `start_time`. `packets` and `codecs` must outlive this.
   ChannelDecoder(const std::vector<AudioPacket>& packets, const codec::CodecTable& codecs, int sample_rate,
                  std::chrono::microseconds start_time);
+
+  // The result is negative if a late packet belongs before `start_time`.
+  std::optional<std::int64_t> find_first_sample_index() const {
+    return packets_.empty() ? std::nullopt : std::optional(packets_.front().sample_index);
+  }
+  // Selects the first sample that read_samples returns.
+  void set_sample_index(std::int64_t sample_index) { sample_index_ = sample_index; }
 
   // Fills `output` with the next samples. Returns how many of them precede the end of the audio.
   std::size_t read_samples(std::span<std::int16_t> output);

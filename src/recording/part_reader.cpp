@@ -1,7 +1,5 @@
 #include "recording/part_reader.hpp"
 
-#include <map>
-
 #include "packet/rtcp.hpp"
 #include "packet/udp.hpp"
 #include "recording/pcap_format.hpp"
@@ -10,8 +8,11 @@
 namespace pomona::recording {
 namespace {
 
-// By payload type.
-using Formats = std::map<std::uint8_t, std::shared_ptr<proto::Codec>>;
+// That of a telephone-event. A keepalive (RFC 6263) has at most as many bytes, and no frame of speech has so few.
+constexpr std::size_t kMaxSilentPayloadSize = 4;
+constexpr std::uint8_t kComfortNoisePayloadType = 13;
+// rtpengine adds this line to the metadata after it has closed the pcap file.
+constexpr std::string_view kRtpengineTrailer = "\ncall start time:";
 
 // What arrives at one port of the engine.
 struct Stream {
@@ -69,6 +70,14 @@ void read_announcement(std::string_view text, Streams& streams) {
   }
 }
 
+void add_static_formats(Formats& formats) {
+  for (const sdp::CodecInfo& codec : sdp::kCodecs) {
+    if (codec.payload_type < sdp::kFirstDynamicPayloadType) {
+      formats.emplace(codec.payload_type, std::make_shared<proto::Codec>(sdp::to_proto(codec)));
+    }
+  }
+}
+
 // The file has each SDP as rtpengine has rewritten it, so leg 0, the offerer, sends to the port of an answer.
 Streams read_rtpengine_metadata(std::string_view text) {
   Streams streams;
@@ -76,10 +85,10 @@ Streams read_rtpengine_metadata(std::string_view text) {
   Formats common_formats;
   Formats* formats = &common_formats;
   std::size_t leg_index = 0;
+  // The client's metadata follows, which could resemble any line.
+  text = text.substr(0, text.find(kRtpengineTrailer));
   while (!text.empty()) {
     const std::string_view line = take_field(text, '\n');
-    // The client's metadata follows, which could resemble any line.
-    if (line.starts_with("call start time:")) break;
     if (line.starts_with("Label:")) formats = &common_formats;
     if (line.starts_with("SDP mode: ")) leg_index = line.ends_with("answer") ? 0 : 1;
     if (const auto port = read_port(line)) {
@@ -90,11 +99,7 @@ Streams read_rtpengine_metadata(std::string_view text) {
   }
   // An answer need not list every offered format that the offerer sends.
   for (const auto& [port, stream] : streams) common_formats.insert(stream.formats.begin(), stream.formats.end());
-  for (const sdp::CodecInfo& codec : sdp::kCodecs) {
-    if (codec.payload_type < sdp::kFirstDynamicPayloadType) {
-      common_formats.emplace(codec.payload_type, std::make_shared<proto::Codec>(sdp::to_proto(codec)));
-    }
-  }
+  add_static_formats(common_formats);
   for (auto& [port, stream] : streams) stream.formats.insert(common_formats.begin(), common_formats.end());
   return streams;
 }
@@ -109,7 +114,7 @@ Result<PartSummary> read_part(Bytes pcap, std::string_view rtpengine_metadata, L
   Streams streams = read_rtpengine_metadata(rtpengine_metadata);
   PartSummary summary;
   bool has_end_record = false;
-  visit_timed_packets(pcap, [&](std::chrono::microseconds time, Bytes bytes) {
+  const bool has_whole_records = visit_timed_packets(pcap, [&](std::chrono::microseconds time, Bytes bytes) {
     // rtpengine writes no checksums, and neither engine writes options.
     if (bytes.size() < packet::kIpv4HeaderSize) return;
     const auto udp =
@@ -128,17 +133,45 @@ Result<PartSummary> read_part(Bytes pcap, std::string_view rtpengine_metadata, L
     const auto rtp = packet::parse_rtp(udp->payload);
     if (stream == streams.end() || !rtp || packet::is_rtcp(udp->payload)) return;
     const auto format = stream->second.formats.find(rtp->header.payload_type);
-    if (format == stream->second.formats.end() ||
-        has_name(*format->second, {kTelephoneEventName, "x-telephone-event", "CN"}))
-      return;
-    packets[stream->second.leg_index].push_back({time, *rtp, format->second});
+    packets[stream->second.leg_index].push_back(
+        {time, *rtp, format != stream->second.formats.end() ? format->second : nullptr});
   });
   if (summary.first_time && streams.empty())
     return make_error("it declares no formats, and rtpengine's metadata file is missing");
   // pomona-engine starts each file with announcements.
-  if (!summary.first_time && rtpengine_metadata.empty()) summary.is_unfinished = true;
-  if (has_end_record) summary.is_unfinished = false;
+  if (!summary.first_time) summary.is_unfinished = true;
+  if (has_end_record || rtpengine_metadata.find(kRtpengineTrailer) != std::string_view::npos) {
+    summary.is_unfinished = false;
+  } else if (!rtpengine_metadata.empty()) {
+    summary.is_unfinished = true;
+  }
+  if (!has_whole_records) summary.is_unfinished = true;
+  for (auto& [port, stream] : streams) summary.formats[stream.leg_index].merge(stream.formats);
   return summary;
+}
+
+// A party sends a new codec before the engine has the answer that declares it, and the previous one after a move.
+std::map<int, std::size_t> select_audio_packets(std::vector<AudioPacket>& packets,
+                                                std::span<const Formats> declarations) {
+  Formats formats;
+  for (const Formats& declared_formats : declarations) {
+    for (const auto& [payload_type, codec] : declared_formats) {
+      std::shared_ptr<proto::Codec>& entry = formats.try_emplace(payload_type, codec).first->second;
+      if (entry && !has_same_encoding(*entry, *codec)) entry.reset();
+    }
+  }
+  add_static_formats(formats);
+  std::map<int, std::size_t> unknown_packet_counts;
+  for (AudioPacket& packet : packets) {
+    const std::uint8_t payload_type = packet.rtp.header.payload_type;
+    if (!packet.codec) packet.codec = formats[payload_type];
+    if (!packet.codec && payload_type != kComfortNoisePayloadType && packet.rtp.payload.size() > kMaxSilentPayloadSize)
+      ++unknown_packet_counts[payload_type];
+  }
+  std::erase_if(packets, [](const AudioPacket& packet) {
+    return !packet.codec || has_name(*packet.codec, {kTelephoneEventName, "x-telephone-event", "CN"});
+  });
+  return unknown_packet_counts;
 }
 
 }  // namespace pomona::recording

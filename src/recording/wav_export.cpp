@@ -16,8 +16,6 @@ namespace fs = std::filesystem;
 
 // Two wideband channels then stay below the format's 4 GiB.
 constexpr std::chrono::hours kMaxDuration{18};
-// The time that a failover takes, and the last packets that a killed engine has buffered.
-constexpr Duration kMaxFailoverGap = 1s;
 
 using Parts = std::vector<std::pair<fs::path, PartSummary>>;
 
@@ -59,19 +57,36 @@ int select_sample_rate(const LegPackets& packets, const codec::CodecTable& codec
   return sample_rate;
 }
 
-// Adds to `problems` each unfinished part that ends over kMaxFailoverGap before the next part or the call's end.
+// Adds to `problems` each unfinished part, except the newest one of a call that goes on.
 void check_part_ends(const Parts& parts, std::optional<std::int64_t> end_time_ms, std::set<std::string>& problems) {
-  std::chrono::microseconds last_time{};
-  for (auto part = parts.begin(); part != parts.end(); ++part) {
-    last_time = std::max(last_time, part->second.last_time);
-    if (!part->second.is_unfinished) continue;
-    const auto next =
-        std::find_if(part + 1, parts.end(), [](const auto& other) { return other.second.first_time.has_value(); });
-    if (next == parts.end() && !end_time_ms) return;
-    const auto gap = (next != parts.end() ? *next->second.first_time : *end_time_ms * 1000us) - last_time;
-    if (gap <= kMaxFailoverGap) continue;
-    problems.insert(fmt::format("part {:?}: its engine has not written {}", part->first.string(),
-                                last_time > 0s ? fmt::format("up to {} ms at its end", gap / 1ms) : "any of it"));
+  // A stalled engine reports its part late, so the list need not be in the order of time.
+  std::set<std::chrono::microseconds> start_times;
+  for (const auto& [path, summary] : parts) {
+    if (summary.first_time) start_times.insert(*summary.first_time);
+  }
+  if (end_time_ms) start_times.insert(*end_time_ms * 1000us);
+  for (const auto& [path, summary] : parts) {
+    if (!summary.is_unfinished) continue;
+    const auto next_time = summary.first_time ? start_times.upper_bound(*summary.first_time) : start_times.end();
+    const bool is_newest = summary.first_time ? next_time == start_times.end() : path == parts.back().first;
+    if (is_newest && !end_time_ms) continue;
+    const std::string extent = !summary.first_time ? "any of it"
+                               : next_time != start_times.end() && *next_time > summary.last_time
+                                   ? fmt::format("up to {} ms at its end", (*next_time - summary.last_time) / 1ms)
+                                   : "its end";
+    problems.insert(fmt::format("part {:?}: its engine has not written {}", path.string(), extent));
+  }
+}
+
+// Leaves only the packets with audio. Adds to `problems` the payload types whose codec is unknown.
+void resolve_codecs(const Parts& parts, LegPackets& packets, std::set<std::string>& problems) {
+  for (std::size_t leg_index = 0; leg_index < packets.size(); ++leg_index) {
+    std::vector<Formats> declarations;
+    for (const auto& [path, summary] : parts) declarations.push_back(summary.formats[leg_index]);
+    for (const auto& [payload_type, count] : select_audio_packets(packets[leg_index], declarations)) {
+      problems.insert(fmt::format("{} packets of leg {} have payload type {}, whose codec no SDP identifies", count,
+                                  leg_index, payload_type));
+    }
   }
 }
 
@@ -108,14 +123,17 @@ std::vector<std::string> export_wav(const ExportRequest& request, const codec::C
   std::set<std::string> problems;
   Parts parts;
   for (const fs::path& path : request.part_paths) {
+    // It is read first, because it states that the part is whole.
+    const std::string metadata = read_rtpengine_metadata(path);
     const Result<PartSummary> result = read_file(path).and_then([&](std::string content) {
-      return read_part(to_bytes(contents.emplace_back(std::move(content))), read_rtpengine_metadata(path), packets);
+      return read_part(to_bytes(contents.emplace_back(std::move(content))), metadata, packets);
     });
     if (!result) problems.insert(fmt::format("part {:?}: {}", path.string(), result.error()));
     parts.emplace_back(path, result.value_or(PartSummary{}));
   }
   check_part_ends(parts, request.end_time_ms, problems);
   for (auto& leg : std::span(packets).subspan(request.channel_count)) leg.clear();
+  resolve_codecs(parts, packets, problems);
   const int sample_rate = select_sample_rate(packets, codecs, problems);
   if (!problems.empty() && !request.allows_missing_audio) {
     throw std::runtime_error(fmt::format("audio would be missing; pass --allow-missing to export the rest:\n  {}",
@@ -139,6 +157,11 @@ std::vector<std::string> export_wav(const ExportRequest& request, const codec::C
   channels.reserve(request.channel_count);
   for (const auto& leg : std::span(packets).first(request.channel_count))
     channels.emplace_back(leg, codecs, sample_rate, start_time);
+  std::int64_t first_sample_index = INT64_MAX;
+  for (const ChannelDecoder& channel : channels)
+    first_sample_index = std::min(first_sample_index, channel.find_first_sample_index().value_or(INT64_MAX));
+  for (ChannelDecoder& channel : channels) channel.set_sample_index(first_sample_index);
+  start_time += first_sample_index * 1'000'000us / sample_rate;
   const fs::path partial_path = fmt::format("{}.partial", request.output_path.string());
   try {
     SndfileHandle file(partial_path.c_str(), SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16,

@@ -135,9 +135,10 @@ class LatePacketBackend final : public agent::Backend {
     has_answered_ = true;
   }
   void delete_call(const std::string& /*name*/) override {}
+  void stop_recording(const std::string& /*name*/) override {}
   void flush_requests(std::function<void()> handle_completion) override { handle_completion(); }
   Result<> get_setup_status(bool /*is_recorded*/) const override { return {}; }
-  Result<> get_recording_status() const override { return {}; }
+  agent::DiskStatus get_disk_status() const override { return {}; }
 
   std::deque<port::DatagramSocket> sockets_;
   std::atomic<bool>& has_answered_;

@@ -19,9 +19,10 @@ class AcceptingBackend final : public Backend {
     handle_result(binding);
   }
   void delete_call(const std::string& /*name*/) override {}
+  void stop_recording(const std::string& /*name*/) override {}
   void flush_requests(std::function<void()> handle_completion) override { handle_completion(); }
   Result<> get_setup_status(bool /*is_recorded*/) const override { return {}; }
-  Result<> get_recording_status() const override { return {}; }
+  DiskStatus get_disk_status() const override { return {}; }
 
   std::uint16_t next_port_ = 4000;
   bool has_ports_ = true;

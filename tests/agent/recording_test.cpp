@@ -29,6 +29,30 @@ class RecordingTest : public RtpengineTest {
         loop, [&] { return !relay.session_failures.empty(); }, 5s);
     return relay.session_failures.at(0).reason();
   }
+
+  bool wait_for_reported_loss() {
+    return run_until(loop, [&] { return std::ranges::count(relay.recording_paths, "") != 0; });
+  }
+};
+
+// The recording directory has 2 MiB, and so a reserve of 205 KiB.
+class SmallDiskTest : public RecordingTest {
+ protected:
+  void SetUp() override {
+    if (!exists(kRtpenginePath)) GTEST_SKIP() << kRtpenginePath << " is not installed";
+    // The threads and processes that start from here on share a new mount namespace.
+    if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "mounting a small disk needs root";
+    ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+    ASSERT_EQ(mount("disk", directory.get_path().c_str(), "tmpfs", 0, "size=2m"), 0);
+    ASSERT_TRUE(start_agent());
+  }
+
+  void TearDown() override { umount2(directory.get_path().c_str(), MNT_DETACH); }
+
+  void fill_disk(std::uintmax_t remaining_size) {
+    std::ofstream(directory.get_path() / "filler")
+        << std::string(space(directory.get_path()).available - remaining_size, 'x');
+  }
 };
 
 class SlowSetupTest : public RecordingTest {
@@ -128,21 +152,38 @@ TEST_F(RecordingTest, RefusesACallIfTheEngineCannotCreateItsFile) {
   relay.send_message(make_session(1, make_recorded_call()));
   EXPECT_THAT(wait_for_refusal(), HasSubstr("rtpengine cannot create a file"));
   EXPECT_THAT(relay.recording_paths, testing::IsEmpty());
+  exchange_tone(1, "PCMU", 0, 0);
+  EXPECT_TRUE(wait_for_reported_loss());
 }
 
-TEST_F(RecordingTest, FullDiskRefusesRunningAndNewRecordingsButKeepsTheirAudio) {
-  // The threads and processes that start from here on share a new mount namespace.
-  if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "mounting a small disk needs root";
-  ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
-  ASSERT_EQ(mount("disk", directory.get_path().c_str(), "tmpfs", 0, "size=1m"), 0);
-  const auto unmount = [](const char* path) { umount2(path, MNT_DETACH); };
-  const std::unique_ptr<const char, decltype(unmount)> mount_point(directory.get_path().c_str());
-  ASSERT_TRUE(start_agent());
+TEST_F(SmallDiskTest, RecordingsStopAtTheReserveAndReportTheirLoss) {
+  const auto count_files = [&](const char* name) {
+    return std::distance(std::filesystem::directory_iterator(directory.get_path() / name), {});
+  };
+  relay.send_message(make_session(1, make_recorded_call()));
+  exchange_tone(1, "PCMU", 0, 0);
+  fill_disk(150 << 10);
+  ASSERT_TRUE(run_until(
+      loop, [&] { return count_files("metadata") == 1; }, 5s));
+  expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
+  EXPECT_TRUE(wait_for_reported_loss());
+
+  // A re-pinned call is served, and gets no file.
+  relay.recording_paths.clear();
+  relay.send_message(make_deletion(1));
+  relay.send_message(make_session(2, make_recorded_call(), 1s));
+  expect_tone(exchange_tone(2, "PCMU", 0, 0), "PCMU");
+  EXPECT_TRUE(wait_for_reported_loss());
+  EXPECT_EQ(count_files("pcaps"), 1);
+  EXPECT_EQ(count_files("tmp"), 0);
+}
+
+TEST_F(SmallDiskTest, FullDiskRefusesRunningAndNewRecordingsButKeepsTheirAudio) {
   relay.send_message(make_session(1, make_recorded_call()));
   exchange_tone(1, "PCMU", 0, 0);
   EXPECT_THAT(relay.session_failures, testing::IsEmpty());
 
-  std::ofstream(directory.get_path() / "filler") << std::string(1 << 20, 'x');
+  fill_disk(0);
   EXPECT_THAT(wait_for_refusal(), HasSubstr("the recording disk is full"));
   expect_tone(exchange_tone(1, "PCMU", 0, 0), "PCMU");
   relay.send_message(make_deletion(1));

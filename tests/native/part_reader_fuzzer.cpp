@@ -20,8 +20,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     rest = rest.subspan(3 + payload.size());
   }
   LegPackets packets;
-  std::ignore = read_part(pcap, metadata, packets);
-  for (const auto& leg : packets) {
+  const PartSummary summary = read_part(pcap, metadata, packets).value_or(PartSummary{});
+  for (auto& leg : packets) {
+    select_audio_packets(leg, summary.formats);
     ChannelDecoder decoder(leg, kCodecs, audio::kSampleRate, {});
     audio::Samples block(audio::kSampleRate);
     Duration duration{};

@@ -53,7 +53,8 @@ class WavExport : public testing::Test {
                std::vector<std::uint8_t>(160, 0xff - level));
   }
 
-  void finish_part(const std::string& name) {
+  void finish_part(const std::string& name, bool has_end_record = true) {
+    if (has_end_record) pcap += to_string_view(make_end_record({}));
     request.part_paths.push_back(
         directory.write_file(name, std::string(to_string_view(get_pcap_header())) + std::exchange(pcap, {})));
   }
@@ -96,8 +97,8 @@ TEST_F(WavExport, PlacesEachLegsPacketsByTimestampAcrossParts) {
   // A crash has cut this one.
   add_level(60ms, 0, 3, 4);
   pcap.resize(pcap.size() - 5);
-  finish_part("1.pcap");
-  for (const std::size_t leg_index : {0, 1}) declare_codec(leg_index, sdp::kCodecs[0]);
+  finish_part("1.pcap", /*has_end_record=*/false);
+  for (const std::size_t leg_index : {0, 1}) declare_codec(leg_index, sdp::kCodecs[0], 100ms);
   add_level(150ms, 0, 2, 3);
   add_level(151ms, 0, 5, 6);
   // Another source, and then a jump of its timestamps.
@@ -106,7 +107,8 @@ TEST_F(WavExport, PlacesEachLegsPacketsByTimestampAcrossParts) {
   finish_part("2.pcap");
   request.title = "a@b";
   request.comment = "agent=7";
-  EXPECT_THAT(export_parts(), ElementsAre());
+  request.allows_missing_audio = true;
+  EXPECT_THAT(export_parts(), ElementsAre(HasSubstr("1.pcap")));
   EXPECT_THAT(read_levels(0), ElementsAre(1, 2, 3, 0, 0, 6, 0, 0));
   EXPECT_THAT(read_levels(1), ElementsAre(0, 0, 9, 0, 0, 10, 0, 11));
   SndfileHandle file(request.output_path.c_str());
@@ -160,6 +162,87 @@ TEST_F(WavExport, PlacesTheBacklogOfAStallByItsTimestamps) {
   }
 }
 
+TEST_F(WavExport, StallAtTheFirstPacketShiftsNoChannel) {
+  // The stall of `stall_count` ptimes starts before the second leg's first packet. Its later packets are lost.
+  for (const auto& [stall_count, backlog_count] :
+       {std::pair(5, 5), std::pair(26, 26), std::pair(250, 250), std::pair(250, 3), std::pair(250, 60)}) {
+    for (const int first_index : {0, 10}) {
+      request.part_paths.clear();
+      for (const std::size_t leg_index : {0, 1}) declare_codec(leg_index, sdp::kCodecs[0]);
+      std::array<std::vector<int>, 2> expected{std::vector<int>(300), std::vector<int>(300)};
+      for (int index = 0; index < 300; ++index) {
+        const int stall_index = index - first_index;
+        if (stall_index >= backlog_count && stall_index < stall_count) continue;
+        const Duration time = (stall_index < 0 ? index : std::max(index, first_index + stall_count)) * 20ms;
+        add_level(time, 0, index, expected[0][index] = 1 + index % 10);
+        if (stall_index >= 0) add_level(time, 1, 7000 + index, expected[1][index] = 1 + index % 7, 2);
+      }
+      finish_part("1.pcap");
+      export_parts();
+      for (const int channel : {0, 1})
+        EXPECT_EQ(read_levels(channel), expected[channel]) << stall_count << " " << backlog_count << " " << first_index;
+    }
+  }
+}
+
+TEST_F(WavExport, FirstPacketsOfAnEngineThatWakesAfterTheMoveComeFirst) {
+  declare_codec(0, sdp::kCodecs[0]);
+  for (std::uint32_t index = 0; index < 2; ++index) add_level(5s, 0, index, 1 + index);
+  finish_part("1.pcap");
+  declare_codec(0, sdp::kCodecs[0], 60ms);
+  add_level(60ms, 0, 3, 4);
+  finish_part("2.pcap");
+  export_parts();
+  EXPECT_THAT(read_levels(0), ElementsAre(1, 2, 0, 4));
+}
+
+TEST_F(WavExport, DecodesAnUndeclaredPayloadTypeOrFails) {
+  const auto add_audio = [&](std::uint32_t index, std::uint8_t payload_type) {
+    add_packet(
+        index * 20ms, get_rtp_port(0),
+        {.payload_type = payload_type, .sequence_number = static_cast<std::uint16_t>(index), .timestamp = 160 * index},
+        std::vector<std::uint8_t>(160, 0xfe - index));
+  };
+  declare_codec(0, {"PCMU", 96, 8000});
+  // A static type, one that precedes its declaration, and one of an earlier part.
+  add_audio(0, 0);
+  add_audio(1, 97);
+  finish_part("1.pcap");
+  declare_codec(0, {"PCMU", 97, 8000});
+  add_audio(2, 96);
+  // A digit, a keepalive and comfort noise.
+  add_packet(60ms, get_rtp_port(0), {.payload_type = 100}, {1, 2, 3, 4});
+  add_packet(60ms, get_rtp_port(0), {.payload_type = 126}, {});
+  add_packet(60ms, get_rtp_port(0), {.payload_type = 13}, std::vector<std::uint8_t>(11));
+  finish_part("2.pcap");
+  EXPECT_THAT(export_parts(), ElementsAre());
+  EXPECT_THAT(read_levels(0), ElementsAre(1, 2, 3));
+
+  declare_codec(0, {"PCMA", 96, 8000});
+  add_audio(3, 98);
+  add_audio(4, 98);
+  finish_part("3.pcap");
+  request.allows_missing_audio = true;
+  EXPECT_THAT(export_parts(), ElementsAre(HasSubstr("1 packets of leg 0 have payload type 96"),
+                                          HasSubstr("2 packets of leg 0 have payload type 98")));
+}
+
+TEST_F(WavExport, FailsForAFileThatRtpengineHasNotFinished) {
+  const std::string metadata = "SDP mode: answer\nm=audio 11420 RTP/AVP 0\r\n";
+  for (int index = 0; index < 2; ++index) add_packet(index * 20ms, 11420, {}, std::vector<std::uint8_t>(160, index));
+  finish_part("a.pcap", /*has_end_record=*/false);
+  directory.write_file("rtpengine-meta-a.txt", metadata);
+  request.allows_missing_audio = true;
+  EXPECT_THAT(export_parts(), ElementsAre()) << "the call is in progress";
+  request.end_time_ms = 1'800'000'000'200;
+  EXPECT_THAT(export_parts(), ElementsAre(HasSubstr("its engine has not written up to 180 ms")));
+  directory.write_file("rtpengine-meta-a.txt", metadata + "call start time: 2027\n");
+  EXPECT_THAT(export_parts(), ElementsAre());
+  // rtpengine ignores a failed write.
+  resize_file(request.part_paths[0], file_size(request.part_paths[0]) - 1);
+  EXPECT_THAT(export_parts(), ElementsAre(HasSubstr("its engine has not written")));
+}
+
 TEST_F(WavExport, BacklogOfAnEarlierSourceDelaysNoLaterAudio) {
   declare_codec(0, sdp::kCodecs[0]);
   add_level(0ms, 0, 0, 1);
@@ -176,19 +259,22 @@ TEST_F(WavExport, FailsForAPartThatItsEngineHasNotFinished) {
   const auto write_part = [&](const char* name, Duration time, bool is_finished) {
     declare_codec(0, sdp::kCodecs[0], time);
     add_level(time, 0, time / 20ms, 1);
-    if (is_finished) pcap += to_string_view(make_end_record({}));
-    finish_part(name);
+    finish_part(name, is_finished);
   };
   request.allows_missing_audio = true;
   write_part("stopped.pcap", 0s, /*is_finished=*/true);
   write_part("failover.pcap", 5s, /*is_finished=*/false);
   write_part("stalled.pcap", 5500ms, /*is_finished=*/false);
   write_part("last.pcap", 9s, /*is_finished=*/false);
-  EXPECT_THAT(export_parts(), ElementsAre(HasSubstr("stalled.pcap\": its engine has not written up to 3500 ms")));
-  request.end_time_ms = 1'800'000'011'000;
-  EXPECT_THAT(export_parts(), ElementsAre(HasSubstr("last.pcap"), HasSubstr("stalled.pcap")));
+  // Its engine has reported it late.
+  write_part("moved.pcap", 2s, /*is_finished=*/true);
+  EXPECT_THAT(export_parts(), ElementsAre(HasSubstr("failover.pcap\": its engine has not written up to 500 ms"),
+                                          HasSubstr("stalled.pcap\": its engine has not written up to 3500 ms")));
+  request.end_time_ms = 1'800'000'009'100;
+  EXPECT_THAT(export_parts(),
+              ElementsAre(HasSubstr("failover.pcap"), HasSubstr("last.pcap"), HasSubstr("stalled.pcap")));
   request.part_paths.resize(1);
-  finish_part("empty.pcap");
+  finish_part("empty.pcap", /*has_end_record=*/false);
   request.allows_missing_audio = false;
   EXPECT_THAT([&] { export_parts(); }, ThrowsMessage<std::runtime_error>(HasSubstr("empty.pcap")));
 }
@@ -196,7 +282,7 @@ TEST_F(WavExport, FailsForAPartThatItsEngineHasNotFinished) {
 TEST_F(WavExport, NeedsNoEndRecordInAFileOfRelease030) {
   add_datagram({}, kSapPort, to_bytes("12345678application/sdp\nm=audio 5004 RTP/AVP 0\r\na=rtpmap:0 PCMU/8000\r\n"));
   add_level(0s, 0, 0, 1);
-  finish_part("1.pcap");
+  finish_part("1.pcap", /*has_end_record=*/false);
   request.end_time_ms = 1'800'000'060'000;
   EXPECT_THAT(export_parts(), ElementsAre());
 }
@@ -205,7 +291,7 @@ TEST_F(WavExport, IgnoresTheFurtherOffersAndTheDigitsOfRtpengine) {
   add_packet(0ms, 11410, {.payload_type = 0}, std::vector<std::uint8_t>(160, 0xff - 2));
   add_packet(0ms, 11420, {.payload_type = 0}, std::vector<std::uint8_t>(160, 0xff - 1));
   add_packet(20ms, 11420, {.payload_type = 101}, {1, 2, 3, 4});
-  finish_part("a.pcap");
+  finish_part("a.pcap", /*has_end_record=*/false);
   directory.write_file("rtpengine-meta-a.txt",
                        "SDP mode: offer\nm=audio 11410 RTP/AVP 0 101\r\na=rtpmap:101 x-telephone-event/8000\r\n"
                        "SDP mode: answer\nm=audio 11420 RTP/AVP 0\r\nSDP mode: offer\nm=audio 11420 RTP/AVP 0\r\n");
@@ -254,7 +340,7 @@ TEST_F(WavExport, TakesTheLegsAndFormatsOfRtpengineFromItsMetadata) {
   std::filesystem::create_directory(directory.get_path() / "pcaps");
   add_packet(0ms, 11410, {.payload_type = 0}, std::vector<std::uint8_t>(160, 0xff - 2));
   add_packet(0ms, 11420, {.payload_type = 35}, std::vector<std::uint8_t>(160, 0xff - 1));
-  finish_part("pcaps/a.1-2.pcap");
+  finish_part("pcaps/a.1-2.pcap", /*has_end_record=*/false);
   EXPECT_THAT([&] { export_parts(); }, ThrowsMessage<std::runtime_error>(HasSubstr("metadata file is missing")));
   std::filesystem::create_directory(directory.get_path() / "metadata");
   directory.write_file("metadata/rtpengine-meta-a.1-2.txt",

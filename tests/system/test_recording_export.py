@@ -55,13 +55,17 @@ def test_export_joins_the_parts_after_both_crashes_and_the_hang_up(
         (1.6, lambda: cluster.apply_fault("restart", "active", "--duration-s", "0.3"))])
     call.send_command("delete", {})
     run_ctl(cluster, "wait --standbys 2 --engines 3")
-    run_ctl(cluster, f"recordings export {call.call_id} {tmp_path}/a.wav")
+    # A killed rtpengine loses the 4 KiB that it has buffered.
+    uses_rtpengine = request.node.callspec.params["shared_cluster"] == "rtpengine"
+    if uses_rtpengine:
+        assert "its engine has not written" in run_ctl(cluster, f"recordings export {call.call_id} {tmp_path}/a.wav", 1)
+    export_command = "recordings export" + " --allow-missing" * uses_rtpengine
+    run_ctl(cluster, f"{export_command} {call.call_id} {tmp_path}/a.wav")
 
     rising, falling = read_blocks(tmp_path / "a.wav")
     assert rising[0] > 0 and rising == sorted(set(rising))
     assert falling[0] < 0 and falling == sorted(set(falling), reverse=True)
-    # A killed rtpengine loses the 4 KiB that it has buffered.
-    max_lost_count = 20 if request.node.callspec.params["shared_cluster"] == "rtpengine" else 0
+    max_lost_count = 20 if uses_rtpengine else 0
     assert len(rising) + len(falling) >= sum(map(len, received.values())) - max_lost_count
     tags = json.loads(subprocess.check_output(
         ["ffprobe", "-loglevel", "error", "-show_format", "-of", "json", tmp_path / "a.wav"]))["format"]["tags"]
@@ -74,7 +78,7 @@ def test_export_joins_the_parts_after_both_crashes_and_the_hang_up(
     assert parts[0]["path"] in run_ctl(cluster, f"recordings export {call.call_id} {tmp_path}/b.wav", 1)
     run_ctl(cluster, f"recordings export --allow-missing {call.call_id} {tmp_path}/b.wav")
     assert read_blocks(tmp_path / "b.wav")[0][0] > rising[0]
-    run_ctl(cluster, f"recordings export --directory {tmp_path}/copies {call.call_id} {tmp_path}/b.wav")
+    run_ctl(cluster, f"{export_command} --directory {tmp_path}/copies {call.call_id} {tmp_path}/b.wav")
     assert (tmp_path / "b.wav").read_bytes() == (tmp_path / "a.wav").read_bytes()
 
 
