@@ -28,6 +28,14 @@ struct CodecStateDeleter {
 template <typename State, auto kDestroy>
 using CodecState = std::unique_ptr<State, CodecStateDeleter<kDestroy>>;
 
+struct DecodedPayload {
+  Samples samples;
+  // Of the frames at the payload's start that an earlier payload had too. `samples` omits them.
+  Duration repeated_duration{};
+  // The encoder has marked the audio as background noise.
+  bool is_background_noise = false;
+};
+
 // Encodes one stream and decodes one stream. The state of each is created at its first use, so construction is cheap.
 class AudioCodec {
  public:
@@ -37,6 +45,10 @@ class AudioCodec {
   virtual std::vector<std::uint8_t> encode_samples(std::span<const std::int16_t> samples) = 0;
   // Returns no samples if `payload` is invalid.
   virtual Samples decode_payload(Bytes payload) = 0;
+  // The same for a payload of a stream, whose timestamp is `overlap` before the end of the audio decoded so far.
+  virtual DecodedPayload decode_stream_payload(Bytes payload, Duration /*overlap*/) {
+    return {decode_payload(payload)};
+  }
   // Takes a payload of another encoder that the receiver has got, so that encode_samples can continue that stream. A
   // predictive encoder that cannot adopt that history discards its own, which the receiver no longer has.
   virtual void follow_payload(Bytes /*payload*/) {}

@@ -1,5 +1,6 @@
 #include "audio/prompt_file.hpp"
 
+#include <mpg123.h>
 #include <samplerate.h>
 
 #include <algorithm>
@@ -22,11 +23,15 @@ class CorrectedFile {
   explicit CorrectedFile(std::ifstream stream) : stream_(std::move(stream)), size_(seek_to(0, SEEK_END)) {
     constexpr std::int64_t kRiffSizeOffset = 4;
     if (const auto offset = find_stale_data_size(stream_, size_)) stale_size_offsets_ = {kRiffSizeOffset, *offset};
-    seek_to(0, SEEK_SET);
   }
 
-  // The result must not outlive this object.
+  // libsndfile estimates the length of MPEG audio without a Xing header from the file's size, and reads no further.
+  // After this call, it reports that length as unknown.
+  void hide_end() { is_end_hidden_ = true; }
+
+  // The result must not outlive this object, nor be read after the next call.
   SndfileHandle open_audio() {
+    seek_to(0, SEEK_SET);
     static constexpr auto kGetFile = [](void* file) { return static_cast<CorrectedFile*>(file); };
     SF_VIRTUAL_IO functions{
         .get_filelen = [](void* file) { return kGetFile(file)->size_; },
@@ -40,6 +45,7 @@ class CorrectedFile {
  private:
   sf_count_t seek_to(sf_count_t offset, int origin) {
     stream_.clear();
+    if (origin == SEEK_END && is_end_hidden_) return -1;
     if (origin == SEEK_SET) return stream_.seekg(offset).tellg();
     return stream_.seekg(offset, origin == SEEK_CUR ? std::ios::cur : std::ios::end).tellg();
   }
@@ -57,6 +63,7 @@ class CorrectedFile {
   }
 
   std::ifstream stream_;
+  bool is_end_hidden_ = false;
   sf_count_t size_;
   std::vector<std::int64_t> stale_size_offsets_;
 };
@@ -70,16 +77,33 @@ bool is_inside_directory(const std::filesystem::path& name, const std::filesyste
   return (weakly_canonical((directory / name).parent_path(), error) / "").native().starts_with(prefix);
 }
 
+// Reads only the headers of the MPEG frames, which is many times faster than decoding them. Returns 0 on an error.
+sf_count_t count_mpeg_samples(const std::filesystem::path& path) {
+  const CodecState<mpg123_handle, mpg123_delete> handle(mpg123_new(nullptr, nullptr));
+  mpg123_param(handle.get(), MPG123_ADD_FLAGS, MPG123_QUIET, 0);
+  const bool is_scanned =
+      mpg123_open(handle.get(), path.c_str()) == MPG123_OK && mpg123_scan(handle.get()) == MPG123_OK;
+  return is_scanned ? mpg123_length(handle.get()) : 0;
+}
+
 }  // namespace
 
 class PromptFile::Decoder {
  public:
-  explicit Decoder(std::ifstream stream) : file_(std::move(stream)) {}
+  explicit Decoder(std::ifstream stream) : file_(std::move(stream)) {
+    if (!is_mpeg()) return;
+    file_.hide_end();
+    audio_ = file_.open_audio();
+  }
 
-  Result<std::size_t> count_output_samples() const {
+  // Call it before decode_samples. `path` is that of the constructor's stream.
+  Result<std::size_t> count_output_samples(const std::filesystem::path& path) {
     if (audio_.error() != 0) return make_error("{}", audio_.strError());
     if (src_is_valid_ratio(get_ratio()) == 0) return make_error("{} Hz cannot be resampled", audio_.samplerate());
-    const double count = static_cast<double>(audio_.frames()) * kSampleRate / audio_.samplerate();
+    // An encoder that writes to a pipe cannot put the length into the header.
+    sf_count_t frame_count = audio_.frames();
+    if (frame_count == SF_COUNT_MAX) frame_count = is_mpeg() ? count_mpeg_samples(path) : count_readable_frames();
+    const double count = static_cast<double>(frame_count) * kSampleRate / audio_.samplerate();
     if (count < 1) return make_error("the file contains no audio");
     if (count > count_samples(kMaxDuration)) {
       return make_error("the file is longer than {} minutes", kMaxDuration.count());
@@ -100,6 +124,22 @@ class PromptFile::Decoder {
 
  private:
   double get_ratio() const { return double{kSampleRate} / audio_.samplerate(); }
+
+  bool is_mpeg() const {
+    const int encoding = audio_.format() & SF_FORMAT_SUBMASK;
+    return encoding >= SF_FORMAT_MPEG_LAYER_I && encoding <= SF_FORMAT_MPEG_LAYER_III;
+  }
+
+  // Stops just beyond kMaxDuration, and then opens the file again.
+  sf_count_t count_readable_frames() {
+    std::vector<short> buffer(kReadFrameCount * audio_.channels());
+    sf_count_t frame_count = 0;
+    for (sf_count_t count = 1; count > 0 && frame_count <= kMaxDuration / 1s * audio_.samplerate();
+         frame_count += count)
+      count = audio_.readf(buffer.data(), kReadFrameCount);
+    audio_ = file_.open_audio();
+    return frame_count;
+  }
 
   std::span<float> read_mono(std::int64_t frame_count) {
     const std::size_t channel_count = audio_.channels();
@@ -134,7 +174,7 @@ Result<std::shared_ptr<PromptFile>> PromptFile::open_file(const std::filesystem:
   std::ifstream stream(directory / name, std::ios::binary);
   if (!stream) return make_error("{}", std::generic_category().message(errno));
   auto decoder = std::make_unique<Decoder>(std::move(stream));
-  return decoder->count_output_samples().map([&](std::size_t sample_count) {
+  return decoder->count_output_samples(directory / name).map([&](std::size_t sample_count) {
     auto file = std::make_shared<PromptFile>(std::move(decoder), sample_count);
     file->decode_block();
     return file;

@@ -11,6 +11,8 @@
 namespace pomona::codec {
 namespace {
 
+constexpr Duration kFrameDuration = 20ms;
+
 // The differences between the libraries for AMR and for AMR-WB.
 struct AmrLibrary {
   std::size_t frame_sample_count;
@@ -65,13 +67,26 @@ class AmrCodec final : public audio::AudioCodec {
     return write_amr_payload(frames, layout_);
   }
 
-  audio::Samples decode_payload(Bytes payload) override {
-    if (!decoder_) decoder_.reset(library_.create_decoder());
+  audio::Samples decode_payload(Bytes payload) override { return decode_stream_payload(payload, {}).samples; }
+
+  // A packet may begin with frames of earlier ones (RFC 4867 section 3.7.1).
+  audio::DecodedPayload decode_stream_payload(Bytes payload, Duration overlap) override {
     const AmrFrames frames = parse_amr_payload(payload, layout_);
-    audio::Samples samples(frames.size() * library_.frame_sample_count);
-    for (std::size_t index = 0; index < frames.size(); ++index)
-      library_.decode_frame(decoder_.get(), frames[index].data(), &samples[index * library_.frame_sample_count], 0);
-    return samples;
+    if (frames.empty()) return {};
+    std::size_t repeated_count = overlap / kFrameDuration;
+    // Other audio under the same timestamps is from a clock that has stopped or stepped back.
+    if (repeated_count > frames.size() || (repeated_count == frames.size() && frames.back() != latest_frame_))
+      repeated_count = 0;
+    latest_frame_ = frames.back();
+
+    if (!decoder_) decoder_.reset(library_.create_decoder());
+    const auto new_frames = std::span(frames.data(), frames.size()).subspan(repeated_count);
+    audio::Samples samples(new_frames.size() * library_.frame_sample_count);
+    for (std::size_t index = 0; index < new_frames.size(); ++index) {
+      library_.decode_frame(decoder_.get(), new_frames[index].data(), &samples[index * library_.frame_sample_count], 0);
+    }
+    const auto has_speech = [&](const AmrFrame& frame) { return get_frame_type(frame) <= library_.max_mode; };
+    return {std::move(samples), repeated_count * kFrameDuration, std::ranges::none_of(new_frames, has_speech)};
   }
 
   void follow_payload(Bytes /*payload*/) override { encoder_.reset(); }
@@ -80,6 +95,7 @@ class AmrCodec final : public audio::AudioCodec {
   const AmrLibrary& library_;
   AmrLayout layout_;
   int mode_;
+  AmrFrame latest_frame_{};
   std::unique_ptr<void, void (*)(void*)> encoder_{nullptr, library_.destroy_encoder};
   std::unique_ptr<void, void (*)(void*)> decoder_{nullptr, library_.destroy_decoder};
 };

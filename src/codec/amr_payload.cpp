@@ -18,7 +18,7 @@ constexpr std::uint8_t kQualityBit = 0x04;
 constexpr std::uint8_t kNoDataHeader = 15 << 3 | kQualityBit;
 
 int count_bits(const AmrFrame& frame, AmrLayout layout) {
-  return (layout.is_wideband ? kWidebandBitCounts : kNarrowbandBitCounts)[frame[0] >> 3 & 15];
+  return (layout.is_wideband ? kWidebandBitCounts : kNarrowbandBitCounts)[get_frame_type(frame)];
 }
 
 // Returns the position after a field of `bit_count` bits at `position`.

@@ -14,6 +14,9 @@ using AmrFrame = std::array<std::uint8_t, 64>;
 // 240 ms, the largest maxptime of 3GPP TS 26.114.
 using AmrFrames = boost::container::static_vector<AmrFrame, 12>;
 
+// A frame of speech has the number of its mode. Higher types are silence descriptors, or have no data.
+constexpr int get_frame_type(const AmrFrame& frame) { return frame[0] >> 3 & 15; }
+
 struct AmrLayout {
   bool is_wideband = false;
   bool is_octet_aligned = false;

@@ -2,6 +2,8 @@
 
 #include <opus.h>
 
+#include <array>
+
 namespace pomona::codec {
 namespace {
 
@@ -10,6 +12,24 @@ constexpr int kMinBitRate = 6000;
 constexpr int kComplexity = 5;
 // 120 ms at the highest bit rate take 360 bytes.
 constexpr std::size_t kMaxPayloadSize = 1000;
+
+// For a valid payload. RFC 6716 section 4.2.3: a SILK or hybrid frame starts with one voice activity bit per 20 ms. A
+// CELT frame has none.
+bool has_voice_activity(Bytes payload) {
+  constexpr std::uint8_t kFirstCeltHeader = 16 << 3;
+  constexpr int kSilkFrameRate = 50;
+  std::array<const unsigned char*, 48> frames{};
+  std::array<opus_int16, 48> sizes{};
+  const int frame_count =
+      opus_packet_parse(payload.data(), payload.size(), nullptr, frames.data(), sizes.data(), nullptr);
+  const int bit_count = std::max(
+      opus_packet_get_samples_per_frame(payload.data(), audio::kSampleRate) * kSilkFrameRate / audio::kSampleRate, 1);
+  for (int index = 0; index < frame_count; ++index) {
+    // A frame of up to one byte has no audio.
+    if (sizes[index] > 1 && (payload[0] >= kFirstCeltHeader || frames[index][0] >> (8 - bit_count) != 0)) return true;
+  }
+  return false;
+}
 
 class OpusCodec final : public audio::AudioCodec {
  public:
@@ -36,6 +56,12 @@ class OpusCodec final : public audio::AudioCodec {
     audio::Samples samples(count);
     samples.resize(std::max(opus_decode(decoder_.get(), payload.data(), payload.size(), samples.data(), count, 0), 0));
     return samples;
+  }
+
+  audio::DecodedPayload decode_stream_payload(Bytes payload, Duration /*overlap*/) override {
+    audio::DecodedPayload decoded{decode_payload(payload)};
+    decoded.is_background_noise = !decoded.samples.empty() && !has_voice_activity(payload);
+    return decoded;
   }
 
   void follow_payload(Bytes /*payload*/) override { encoder_.reset(); }

@@ -41,6 +41,12 @@ class ResampledCodec final : public audio::AudioCodec {
     return from_codec_.convert_samples(codec_->decode_payload(payload));
   }
 
+  audio::DecodedPayload decode_stream_payload(Bytes payload, Duration overlap) override {
+    audio::DecodedPayload decoded = codec_->decode_stream_payload(payload, overlap);
+    decoded.samples = from_codec_.convert_samples(decoded.samples);
+    return decoded;
+  }
+
   void follow_payload(Bytes payload) override { codec_->follow_payload(payload); }
 
  private:

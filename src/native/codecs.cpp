@@ -52,6 +52,10 @@ class G729Codec final : public audio::AudioCodec {
     return samples;
   }
 
+  audio::DecodedPayload decode_stream_payload(Bytes payload, Duration /*overlap*/) override {
+    return {.samples = decode_payload(payload), .is_background_noise = payload.size() == kSilenceFrameSize};
+  }
+
   void follow_payload(Bytes /*payload*/) override { encoder_.reset(); }
 
  private:

@@ -150,7 +150,11 @@ audio::Samples ChannelDecoder::decode_packet(const AudioPacket& packet) {
   const proto::Codec& codec = *packet.codec;
   const auto [entry, is_new] = decoders_.try_emplace({codec.name(), codec.clock_rate(), codec.format_parameters()});
   if (is_new) entry->second = create_decoder(codecs_, codec, sample_rate_);
-  return entry->second ? (*entry->second)->decode_payload(packet.rtp.payload) : audio::Samples();
+  if (!entry->second) return {};
+  audio::DecodedPayload decoded =
+      stream_decoder_.decode_packet(**entry->second, packet.rtp, codec.clock_rate(), sample_rate_);
+  if (decoded.is_background_noise) std::ranges::fill(decoded.samples, 0);
+  return std::move(decoded.samples);
 }
 
 }  // namespace pomona::recording

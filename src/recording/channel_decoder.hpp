@@ -4,6 +4,7 @@
 #include <map>
 
 #include "codec/codec_table.hpp"
+#include "codec/stream_decoder.hpp"
 #include "recording/part_reader.hpp"
 
 namespace pomona::recording {
@@ -53,6 +54,7 @@ class ChannelDecoder {
   audio::Samples samples_;
   // By name, clock rate and parameters, so a decoder keeps its state from one part to the next.
   std::map<std::tuple<std::string_view, std::uint32_t, std::string_view>, codec::CodecResult> decoders_;
+  codec::StreamDecoder stream_decoder_;
 };
 
 // Fails for a codec that `codecs` cannot decode.

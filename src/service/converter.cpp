@@ -1,5 +1,8 @@
 #include "service/converter.hpp"
 
+#include <cmath>
+#include <numeric>
+
 #include "audio/dtmf.hpp"
 #include "packet/redundancy.hpp"
 
@@ -19,6 +22,15 @@ constexpr Duration kTonePause = 40ms;
 constexpr Duration kToneTimeout = 60ms;
 // Timestamps that overlap by more are unrelated.
 constexpr Duration kMaxOverlap = 1s;
+// A receiver without comfort noise gets a packet of silence this often in a pause, so that it does not end the call.
+constexpr Duration kKeepaliveInterval = 5s;
+
+// Returns the level of `samples` in -dBov, as in a comfort noise payload (RFC 3389 section 3.1).
+std::uint8_t compute_noise_level(const audio::Samples& samples) {
+  constexpr double kMaxLevel = 127;
+  const double power = std::inner_product(samples.begin(), samples.end(), samples.begin(), 0.0) / samples.size();
+  return std::lround(std::clamp(-10 * std::log10(power / (INT16_MAX * INT16_MAX)), 0.0, kMaxLevel));
+}
 
 }  // namespace
 
@@ -40,11 +52,10 @@ void Converter::reset_routes() {
 
 void Converter::handle_packet(const packet::RtpPacket& rtp, Bytes bytes, Epoch epoch, TimePoint now,
                               const LegOutput& output) {
-  if (std::exchange(input_ssrc_, rtp.header.ssrc) != rtp.header.ssrc) {
-    release_input(now, output);
-    flush_samples(now, output);
-  }
-  sequencer_.add_packet(rtp, bytes, epoch, now,
+  if (std::exchange(input_ssrc_, rtp.header.ssrc) != rtp.header.ssrc) flush_output(now, output);
+  const Route* const route = routes_.find_route(rtp.header.payload_type);
+  const bool is_audio = route != nullptr && route->type != Route::Type::event;
+  sequencer_.add_packet(rtp, bytes, epoch, is_audio ? route->input_clock_rate : 0, now,
                         [&](Source& source, const packet::RtpPacket& next, Bytes next_bytes, Epoch next_epoch) {
                           process_packet({source, next, next_epoch, now, output}, next_bytes);
                         });
@@ -57,6 +68,11 @@ TimePoint Converter::get_deadline() const {
 void Converter::handle_timer(TimePoint now, const LegOutput& output) {
   if (now >= sequencer_.get_deadline()) release_input(now, output);
   if (now >= flush_time_) flush_samples(now, output);
+}
+
+void Converter::flush_output(TimePoint now, const LegOutput& output) {
+  release_input(now, output);
+  flush_samples(now, output);
 }
 
 void Converter::release_input(TimePoint now, const LegOutput& output) {
@@ -105,20 +121,50 @@ void Converter::process_voice(const Input& input, Bytes bytes, const Route& rout
   const std::uint32_t timestamp = scale_timestamp(input.source, header.timestamp);
   if (is_covered_by_tone(input, timestamp)) return;
   if (route.processing && route.processing->tone_packetizer) route.processing->tone_packetizer->follow_payload(payload);
-  if (route.is_stateless || (route.processing->frame_size != 0 && payload.size() % route.processing->frame_size != 0)) {
-    send_input(input, bytes, route.output->payload_type, timestamp, route.sample_map);
-    // The payload is not decoded, so the receiver's ptime stands for its duration.
-    if (const Packetizer* const tones = route.processing ? route.processing->get_tone_packetizer() : nullptr)
-      audio_end_ = {header.ssrc, timestamp + tones->to_ticks(tones->get_packet_sample_count())};
-    return;
-  }
+  if (route.is_stateless || (route.processing->frame_size != 0 && payload.size() % route.processing->frame_size != 0))
+    return send_undecoded_voice(input, bytes, route, timestamp);
   if (is_over_budget(input.now)) return;
   Packetizer& packetizer = *route.processing->packetizer;
-  const audio::Samples samples = route.processing->decoder->decode_payload(payload);
+  const auto [samples, repeated_duration, is_background_noise] = decoder_.decode_packet(
+      *route.processing->decoder, input.rtp, route.input_clock_rate, packetizer.get_sample_rate());
   const Duration duration = to_duration(std::ssize(samples), packetizer.get_sample_rate());
   charge_work(duration, input.now);
-  if (!samples.empty() && duration <= kMaxPacketDuration)
-    append_samples(input, packetizer, samples, timestamp, header.marker);
+  if (samples.empty() || duration > kMaxPacketDuration) return;
+  const std::uint32_t start_timestamp = timestamp + count_ticks(repeated_duration, route.output->clock_rate);
+  if (is_background_noise) {
+    send_background_noise(input, *route.processing, samples, start_timestamp);
+  } else {
+    append_samples(input, packetizer, samples, start_timestamp, header.marker || is_in_pause_);
+  }
+  is_in_pause_ = is_background_noise;
+}
+
+void Converter::send_undecoded_voice(Input input, Bytes bytes, const Route& route, std::uint32_t timestamp) {
+  // Only G.711 has a max_payload_size, and it has one byte per tick.
+  for (Bytes rest = input.rtp.payload; rest.size() > route.max_payload_size; timestamp += route.max_payload_size) {
+    input.rtp.payload = rest.first(route.max_payload_size);
+    send_input(input, {}, route.output->payload_type, timestamp, route.sample_map);
+    input.rtp.payload = rest = rest.subspan(route.max_payload_size);
+    input.rtp.header.marker = false;
+    bytes = {};
+  }
+  send_input(input, bytes, route.output->payload_type, timestamp, route.sample_map);
+  // The payload is not decoded, so the receiver's ptime stands for its duration.
+  if (const Packetizer* const tones = route.processing ? route.processing->get_tone_packetizer() : nullptr)
+    audio_end_ = {input.source.ssrc, timestamp + tones->to_ticks(tones->get_packet_sample_count())};
+}
+
+// Single frames of noise between pauses would be heard as bursts.
+void Converter::send_background_noise(Input input, const VoiceProcessing& processing, const audio::Samples& samples,
+                                      std::uint32_t timestamp) {
+  if (processing.noise_format) {
+    const std::uint8_t level = compute_noise_level(samples);
+    input.rtp = {{}, {&level, 1}};
+    return send_input(input, {}, processing.noise_format->payload_type, timestamp);
+  }
+  if (input.now >= flush_time_ + kKeepaliveInterval)
+    append_samples(input, *processing.packetizer, audio::Samples(samples.size()), timestamp, /*marker=*/true);
+  flush_samples(input.now, input.output);
 }
 
 void Converter::process_event(const Input& input, Bytes bytes, const Route& route) {

@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "codec/stream_decoder.hpp"
 #include "service/digit_tracker.hpp"
 #include "service/input_sequencer.hpp"
 #include "service/leg_output.hpp"
@@ -31,6 +32,8 @@ class Converter {
   // Returns when handle_timer is due, or TimePoint::max().
   TimePoint get_deadline() const;
   void handle_timer(TimePoint now, const LegOutput& output);
+  // Sends all packets and samples that wait.
+  void flush_output(TimePoint now, const LegOutput& output);
 
   // Returns `timestamp` as the current codec's packets of `ssrc` would have it.
   std::uint32_t scale_timestamp(Ssrc ssrc, std::uint32_t timestamp);
@@ -67,6 +70,9 @@ class Converter {
   void release_input(TimePoint now, const LegOutput& output);
   void process_packet(Input input, Bytes bytes);
   void process_voice(const Input& input, Bytes bytes, const Route& route);
+  void send_undecoded_voice(Input input, Bytes bytes, const Route& route, std::uint32_t timestamp);
+  void send_background_noise(Input input, const VoiceProcessing& processing, const audio::Samples& samples,
+                             std::uint32_t timestamp);
   void process_event(const Input& input, Bytes bytes, const Route& route);
   void process_tone(const Input& input, const packet::TelephoneEvent& event, const DigitTracker::Position& digit,
                     Duration duration);
@@ -94,6 +100,9 @@ class Converter {
   // Of the latest packet. An encoded one keeps it, because a mixer's list names who is speaking.
   boost::container::static_vector<std::uint8_t, 15 * sizeof(Ssrc)> csrc_list_;
   DigitTracker digits_;
+  codec::StreamDecoder decoder_;
+  // The latest decoded packet only described the background noise.
+  bool is_in_pause_ = false;
   // Of the last voice packet. Null only if no voice reaches the receiver.
   const Route* voice_route_ = nullptr;
   // The one that may have waiting samples, and their source.

@@ -9,8 +9,6 @@ namespace pomona::service {
 namespace {
 
 constexpr Duration kEventInterval = 20ms;
-// RFC 4733, section 2.5.1.4.
-constexpr int kEndPacketCount = 3;
 // A digit that has ended within this time may have fallen into the outage of the previous engine. The relay remembers
 // the keys of all such digits, so it drops those that it has forwarded.
 constexpr Duration kMaxOutageDuration = 300ms;

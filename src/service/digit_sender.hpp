@@ -4,6 +4,9 @@
 
 namespace pomona::service {
 
+// RFC 4733, section 2.5.1.4.
+inline constexpr int kEndPacketCount = 3;
+
 // Sends the digits of LegControls to one leg, as RFC 4733 events if it has telephone-event, and otherwise as tones.
 //
 // The SSRC and the counters of an event derive from the rule, so the relay recognizes a digit that a second engine

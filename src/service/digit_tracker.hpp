@@ -8,10 +8,19 @@
 
 namespace pomona::service {
 
+struct InputEvent {
+  packet::TelephoneEvent event;
+  // The receiver has no telephone-event.
+  bool becomes_tone = false;
+};
+
 // Assigns the RFC 4733 packets of a leg, which arrive in order, to digits. A digit is identified by its SSRC, timestamp
 // and code, and continues under a later timestamp once its duration field is full (section 2.5.1.3).
 class DigitTracker {
  public:
+  // RFC 4733 recommends 50 ms.
+  static constexpr Duration kMaxPacketInterval = 80ms;
+
   enum class Age : std::uint8_t { new_digit, current_digit, previous_digit };
 
   struct Position {
@@ -52,8 +61,6 @@ class DigitTracker {
  private:
   // A digit that starts again after this long is a sender's replay.
   static constexpr Duration kMinReplayInterval = 200ms;
-  // RFC 4733 recommends 50 ms.
-  static constexpr Duration kMaxPacketInterval = 80ms;
   // Senders start the next segment at most one packet before the duration field is full.
   static constexpr std::uint32_t kMinSegmentDuration = 56000;
 

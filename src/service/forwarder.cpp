@@ -1,5 +1,6 @@
 #include "service/forwarder.hpp"
 
+#include "packet/redundancy.hpp"
 #include "packet/rtcp.hpp"
 
 namespace pomona::service {
@@ -40,13 +41,23 @@ void Forwarder::handle_packet(const packet::TunnelPacket& tunnel, TimePoint now,
       failed_payload_type_ = header.payload_type;
     }
   }
-  if (!converter_ && route != nullptr && !route->is_stateless) {
+  if (!converter_ && route != nullptr && (!route->is_stateless || rtp->payload.size() > route->max_payload_size)) {
     if (!route->output && route->type != Route::Type::redundancy) return;
     converter_ = std::make_unique<Converter>(routes_, start_time_);
   }
   if (converter_) return converter_->handle_packet(*rtp, tunnel.payload, tunnel.header.epoch, now, output);
   if (route != nullptr) header.payload_type = route->output->payload_type;
   send_rewritten_packet(*rtp, tunnel.payload, header, route != nullptr ? route->sample_map : nullptr, output);
+}
+
+std::optional<InputEvent> Forwarder::find_event(const packet::RtpPacket& rtp) const {
+  const Route* route = routes_.find_route(rtp.header.payload_type);
+  const std::optional<packet::RtpPacket> primary =
+      route != nullptr && route->type == Route::Type::redundancy ? packet::find_primary_block(rtp) : rtp;
+  route = primary ? routes_.find_route(primary->header.payload_type) : nullptr;
+  if (route == nullptr || route->type != Route::Type::event) return std::nullopt;
+  const auto event = packet::parse_telephone_event(primary->payload);
+  return event ? std::optional(InputEvent{*event, !route->output}) : std::nullopt;
 }
 
 void Forwarder::forward_rtcp(Bytes bytes, const LegOutput& output) const {

@@ -20,12 +20,12 @@ class Forwarder {
   void handle_timer(TimePoint now, const LegOutput& output) {
     if (converter_) converter_->handle_timer(now, output);
   }
-
-  // Returns whether `payload_type` is that of events which reach the receiver as events.
-  bool forwards_events(std::uint8_t payload_type) const {
-    const Route* const route = routes_.find_route(payload_type);
-    return route != nullptr && route->type == Route::Type::event && route->output;
+  void flush_output(TimePoint now, const LegOutput& output) {
+    if (converter_) converter_->flush_output(now, output);
   }
+
+  // Returns the event of `rtp`, or of its primary block.
+  std::optional<InputEvent> find_event(const packet::RtpPacket& rtp) const;
   // Returns whether the leg has sent, for a second, only a codec that cannot reach the receiver.
   bool has_failed() const { return failed_payload_type_.has_value(); }
   Result<> get_status() const { return has_failed() ? routes_.get_error(*failed_payload_type_) : Result<>(); }

@@ -12,6 +12,8 @@ constexpr int kMaxMisorder = 100;
 constexpr std::size_t kMaxWaitingPacketCount = 8;
 // After this long without a packet in order, old numbers are a restart or a replayed digit, and not late packets.
 constexpr Duration kMaxLateness = 200ms;
+// As for the relay: audio whose timestamp is up to this far behind is never taken for a restart.
+constexpr Duration kMaxReorderDelay = 500ms;
 // Keeps an extended timestamp positive. Scaled between any two of 8, 16 and 48 kHz, it is a multiple of 2^32.
 constexpr std::uint64_t kTimestampOrigin = std::uint64_t{6} << 32;
 
@@ -31,15 +33,22 @@ bool is_late(const Source& source, const packet::RtpHeader& header, int step, Ti
          (step >= -kMaxStepWithAnyClock || (lag >= 0 && lag <= kMaxTickCount && lag % kMinFrameTickCount == 0));
 }
 
+// For a packet that is_late(). An event's timestamp does not show how late it is.
+bool may_restart_counters(const Source& source, const packet::RtpHeader& header, std::uint32_t audio_clock_rate) {
+  const std::uint32_t lag = source.timestamp - header.timestamp;
+  return audio_clock_rate != 0 && lag > kMaxReorderDelay * audio_clock_rate / 1s;
+}
+
 }  // namespace
 
-void InputSequencer::add_packet(const packet::RtpPacket& rtp, Bytes bytes, Epoch epoch, TimePoint now,
-                                Receiver receive_packet) {
+void InputSequencer::add_packet(const packet::RtpPacket& rtp, Bytes bytes, Epoch epoch, std::uint32_t audio_clock_rate,
+                                TimePoint now, Receiver receive_packet) {
   const packet::RtpHeader& header = rtp.header;
   const auto is_current = [&] { return sources_[source_index_] && sources_[source_index_]->ssrc == header.ssrc; };
   if (!is_current()) {
     release_packets(now, receive_packet);
     source_index_ ^= 1;
+    restart_candidate_.reset();
   }
   if (!is_current()) {
     sources_[source_index_] = {header.ssrc, header.sequence_number, header.sequence_number,
@@ -47,7 +56,14 @@ void InputSequencer::add_packet(const packet::RtpPacket& rtp, Bytes bytes, Epoch
   }
   Source& source = *sources_[source_index_];
   const int step = count_steps(source, header.sequence_number);
-  if (step < 0 && is_late(source, header, step, now)) return;
+  if (step < 0 && is_late(source, header, step, now)) {
+    if (!may_restart_counters(source, header, audio_clock_rate)) return;
+    const std::optional<WaitingPacket> candidate =
+        std::exchange(restart_candidate_, WaitingPacket{header.sequence_number, epoch, {bytes.begin(), bytes.end()}});
+    if (!candidate || static_cast<std::uint16_t>(candidate->sequence_number + 1) != header.sequence_number) return;
+    release_packets(now, receive_packet);
+    deliver_packet(*packet::parse_rtp(candidate->bytes), candidate->bytes, candidate->epoch, now, receive_packet);
+  }
   if (step > 0 && step <= kMaxMisorder) {
     if (waiting_packets_.empty()) deadline_ = now + kMaxWait;
     const auto position = std::ranges::lower_bound(waiting_packets_, step, {}, [&](const WaitingPacket& packet) {
@@ -83,6 +99,7 @@ void InputSequencer::deliver_packet(const packet::RtpPacket& rtp, Bytes bytes, E
   source.next_input_number = rtp.header.sequence_number + 1;
   source.timestamp += static_cast<std::int32_t>(rtp.header.timestamp - source.timestamp);
   source.arrival_time = now;
+  restart_candidate_.reset();
   receive_packet(source, rtp, bytes, epoch);
 }
 

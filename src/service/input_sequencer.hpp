@@ -41,8 +41,9 @@ class InputSequencer {
   // Takes each packet with its epoch. The Source stays valid until a packet of another SSRC is added.
   using Receiver = absl::FunctionRef<void(Source&, const packet::RtpPacket&, Bytes bytes, Epoch)>;
 
-  // `rtp` is `bytes`, parsed.
-  void add_packet(const packet::RtpPacket& rtp, Bytes bytes, Epoch epoch, TimePoint now, Receiver receive_packet);
+  // `rtp` is `bytes`, parsed. `audio_clock_rate` is 0 unless it is audio.
+  void add_packet(const packet::RtpPacket& rtp, Bytes bytes, Epoch epoch, std::uint32_t audio_clock_rate, TimePoint now,
+                  Receiver receive_packet);
   // Returns when release_packets is due, or TimePoint::max().
   TimePoint get_deadline() const { return waiting_packets_.empty() ? TimePoint::max() : deadline_; }
   // Gives up on the missing packets.
@@ -66,6 +67,8 @@ class InputSequencer {
   // Of the current source, in order.
   std::vector<WaitingPacket> waiting_packets_;
   TimePoint deadline_;
+  // A packet that is behind the current source. It starts restarted counters if its successor comes next.
+  std::optional<WaitingPacket> restart_candidate_;
 };
 
 }  // namespace pomona::service

@@ -43,7 +43,8 @@ TimePoint LegPlayer::send_due_packets(Epoch epoch, TimePoint now, const LegOutpu
   const TimePoint deadline = digits_.send_due_packets(epoch, now, output);
   if (!playback_ || !playback_->is_scheduled) return deadline;
   PromptSender& sender = playback_->sender;
-  const TimePoint frame_time = sender.send_due_packets(now, digits_.is_sending(now) ? nullptr : &output);
+  const bool is_in_digit = digits_.is_sending(now) || now < peer_digit_.end_time;
+  const TimePoint frame_time = sender.send_due_packets(now, is_in_digit ? nullptr : &output);
   const TimePoint end_time = sender.player.get_end_time();
   return now < end_time ? std::min({deadline, frame_time, end_time}) : deadline;
 }
@@ -54,8 +55,27 @@ bool LegPlayer::is_playing(TimePoint now) const {
   return now >= player.get_start_time() && now < player.get_end_time() && !player.has_failed();
 }
 
-bool LegPlayer::admit_peer_packet(packet::RtpHeader& header, bool is_event, TimePoint now) {
-  if (digits_.is_sending(now) || (is_playing(now) && !is_event)) {
+bool LegPlayer::admit_peer_event(const packet::RtpHeader& header, const InputEvent& input, TimePoint now) {
+  const bool is_replaced = digits_.is_sending(now) || (is_playing(now) && input.becomes_tone);
+  const DigitTracker::Age age = peer_digits_.track_event(header, input.event, now).age;
+  if (age == DigitTracker::Age::previous_digit) return !is_replaced;
+  // A digit's start may have passed before this object existed.
+  if (age == DigitTracker::Age::new_digit) peer_digit_ = {.has_passed = !header.marker && !has_seen_peer_packet_};
+  const bool follows_playback = peer_digit_.end_count > 0 && now >= peer_digit_.end_time && is_playing(now);
+  if (is_replaced || follows_playback || peer_digit_.is_interrupted) {
+    peer_digit_.is_interrupted = peer_digit_.has_passed;
+    return false;
+  }
+  peer_digit_.has_passed = true;
+  peer_digit_.end_count += input.event.is_end ? 1 : 0;
+  peer_digit_.end_time = peer_digit_.end_count < kEndPacketCount ? now + DigitTracker::kMaxPacketInterval : now;
+  return true;
+}
+
+bool LegPlayer::admit_peer_packet(packet::RtpHeader& header, const std::optional<InputEvent>& event, TimePoint now) {
+  const bool is_admitted = event ? admit_peer_event(header, *event, now) : !replaces_peer_audio(now);
+  has_seen_peer_packet_ = true;
+  if (!is_admitted) {
     if (std::exchange(replaced_ssrc_, header.ssrc) != header.ssrc) replaced_count_ = 0;
     ++replaced_count_;
     has_replaced_last_packet_ = true;
@@ -63,7 +83,7 @@ bool LegPlayer::admit_peer_packet(packet::RtpHeader& header, bool is_event, Time
   }
   if (header.ssrc != replaced_ssrc_) return true;
   header.sequence_number -= replaced_count_;
-  if (!is_event) header.marker |= std::exchange(has_replaced_last_packet_, false);
+  if (!event) header.marker |= std::exchange(has_replaced_last_packet_, false);
   return true;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "service/digit_sender.hpp"
+#include "service/digit_tracker.hpp"
 #include "service/prompt_sender.hpp"
 
 namespace pomona::service {
@@ -21,8 +22,9 @@ class LegPlayer {
   TimePoint send_due_packets(Epoch epoch, TimePoint now, const LegOutput& output);
 
   // Takes the header of a packet from the peer, and returns false if the packet is replaced. Otherwise renumbers it, so
-  // that the leg does not count the replaced packets as lost. `is_event` is for one that reaches the leg as an event.
-  bool admit_peer_packet(packet::RtpHeader& header, bool is_event, TimePoint now);
+  // that the leg does not count the replaced packets as lost.
+  bool admit_peer_packet(packet::RtpHeader& header, const std::optional<InputEvent>& event, TimePoint now);
+  bool replaces_peer_audio(TimePoint now) const { return digits_.is_sending(now) || is_playing(now); }
 
   // Returns whether the file can be played, or nothing while it is being opened. `may_start` says whether the session
   // can serve new playbacks and digits.
@@ -37,6 +39,17 @@ class LegPlayer {
     bool is_scheduled = false;
   };
 
+  // The latest digit of the peer.
+  struct PeerDigit {
+    bool has_passed = false;
+    // A packet of it was replaced after an earlier one had passed. Its rest would be a second digit.
+    bool is_interrupted = false;
+    int end_count = 0;
+    // The playback is not sent until then, because the digit's next packet has an earlier timestamp.
+    TimePoint end_time = TimePoint::min();
+  };
+
+  bool admit_peer_event(const packet::RtpHeader& header, const InputEvent& input, TimePoint now);
   void set_playback(const proto::Playback& playback, audio::PromptLibrary& library, TimePoint call_start_time,
                     TimePoint now);
   bool is_playing(TimePoint now) const;
@@ -49,6 +62,9 @@ class LegPlayer {
   Ssrc replaced_ssrc_{};
   std::uint16_t replaced_count_ = 0;
   bool has_replaced_last_packet_ = false;
+  bool has_seen_peer_packet_ = false;
+  DigitTracker peer_digits_;
+  PeerDigit peer_digit_;
 };
 
 }  // namespace pomona::service

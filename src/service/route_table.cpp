@@ -146,7 +146,8 @@ void RouteTable::add_voice_route(const codec::CodecTable& codecs, const PayloadF
       if (is_first) cost_ = *cost;
       route.sample_map = changes_ptime ? nullptr : find_sample_map(format, output);
       route.is_stateless = route.sample_map != nullptr;
-      if (route.is_stateless) route.processing.reset();
+      if (route.is_stateless)
+        route.max_payload_size = std::exchange(route.processing, {})->packetizer->get_packet_sample_count();
       return;
     }
     if (error.empty())

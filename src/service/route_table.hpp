@@ -46,6 +46,8 @@ struct Route {
   // redundancy is reduced to its primary block.
   std::optional<OutputFormat> output;
   const SampleMap* sample_map = nullptr;
+  // With `sample_map`, a larger payload exceeds the receiver's ptime, and is divided.
+  std::size_t max_payload_size = SIZE_MAX;
   std::unique_ptr<VoiceProcessing> processing;
 
   bool changes_clock() const { return output && output->clock_rate != input_clock_rate; }

@@ -147,7 +147,7 @@ void Session::forward_past_player(packet::TunnelPacket tunnel, TimePoint now, co
   if (player != nullptr && tunnel.header.type == packet::TunnelType::rtp) {
     auto rtp = packet::parse_rtp(tunnel.payload);
     if (!rtp || tunnel.payload.size() > buffer.size() ||
-        !player->admit_peer_packet(rtp->header, forwarder.forwards_events(rtp->header.payload_type), now)) {
+        !player->admit_peer_packet(rtp->header, forwarder.find_event(*rtp), now)) {
       return;
     }
     tunnel.payload = Bytes(buffer.data(), std::ranges::copy(tunnel.payload, buffer.data()).out);
@@ -171,6 +171,8 @@ TimePoint Session::handle_timer(Epoch epoch, TimePoint now, engine::MediaOutput&
       if (prompt->get_start_time().has_value() != had_started) status_time_ = now;
     }
     if (!player) continue;
+    // What the peer has sent before must not leave within the playback or a digit.
+    if (player->replaces_peer_audio(now)) legs_[1 - index].forwarder->flush_output(now, own_output);
     deadline = std::min(deadline, player->send_due_packets(epoch, now, own_output));
     if (player->has_new_progress(now)) status_time_ = now;
   }

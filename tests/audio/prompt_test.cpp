@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <boost/endian/conversion.hpp>
+#include <fstream>
 #include <future>
 
 #include "audio/prompt_player.hpp"
@@ -52,6 +53,32 @@ class PromptTest : public testing::Test {
   double measure_frame(audio::PromptPlayer& player) const {
     const auto frame = player.take_due_frame(800, now);
     return frame ? measure_frequency(frame->samples) : 0;
+  }
+
+  // Returns a file with 1 s of noise, which needs the highest bit rate, 3 s of silence, and 1 s of 500 Hz.
+  std::string encode_file(int format) {
+    const std::filesystem::path path = directory.get_path() / "encoded";
+    {
+      SndfileHandle file(path.c_str(), SFM_WRITE, format, 1, 44100);
+      int mode = SF_BITRATE_MODE_VARIABLE;
+      file.command(SFC_SET_BITRATE_MODE, &mode, sizeof(mode));
+      audio::Samples samples(5 * 44100);
+      std::ranges::generate_n(samples.begin(), 44100, [value = 1U]() mutable {
+        return static_cast<std::int16_t>((value = value * 1'103'515'245 + 12'345) >> 16);
+      });
+      std::ranges::copy(generate_sine(500, 44100, 44100), samples.end() - 44100);
+      file.write(samples.data(), std::ssize(samples));
+    }
+    std::ifstream stream(path, std::ios::binary);
+    return {std::istreambuf_iterator<char>(stream), {}};
+  }
+
+  // Returns the samples of a file with `content`.
+  audio::Samples decode_file(const std::string& content) {
+    directory.write_file("prompt", content);
+    const audio::SharedFile file = get_value_or_throw(audio::PromptFile::open_file(directory.get_path(), "prompt"));
+    file->decode_all_blocks();
+    return {file->get_decoded_samples().begin(), file->get_decoded_samples().end()};
   }
 
   TimePoint now{1h};
@@ -217,6 +244,34 @@ TEST_F(PromptTest, OnlyAFileBeyondThePreloadLimitWaitsForTheDiskThread) {
   release.set_value();
   wait_for_disk();
   EXPECT_TRUE(prompt->is_ready && prompt->file);
+}
+
+// An encoder that writes to a pipe omits that header.
+TEST_F(PromptTest, PlaysAllOfAnMp3WithAVariableBitRateAndNoXingHeader) {
+  std::string content = encode_file(SF_FORMAT_MPEG | SF_FORMAT_MPEG_LAYER_III);
+  EXPECT_EQ(decode_file(content).size(), 40'000U);
+  content.erase(0, content.find(content.substr(0, 2), content.find("Xing")));
+  const audio::Samples samples = decode_file(content);
+  ASSERT_NEAR(samples.size(), 40'000, 800);
+  EXPECT_NEAR(measure_frequency({samples.begin() + 35'000, samples.begin() + 39'000}), 500, 10);
+}
+
+// An encoder that writes to a pipe leaves the sample count of STREAMINFO at 0.
+TEST_F(PromptTest, PlaysAFlacFileWithoutALength) {
+  constexpr std::size_t kSampleCountOffset = 22;
+  std::string content = encode_file(SF_FORMAT_FLAC | SF_FORMAT_PCM_16);
+  const audio::Samples expected = decode_file(content);
+  EXPECT_EQ(decode_file(content.replace(kSampleCountOffset, 4, 4, '\0')), expected);
+}
+
+TEST_F(PromptTest, PreloadsAFileInASubdirectoryUnderEachOfItsNames) {
+  create_directory(directory.get_path() / "music");
+  write_tone("music/hold.wav", 500, 1s);
+  audio::PromptCache cache(directory.get_path());
+  const std::vector<audio::SharedFile> files = cache.load_largest_files(1 << 20, {});
+  ASSERT_EQ(files.size(), 1U);
+  for (const char* name : {"music/hold.wav", "./music//hold.wav"}) EXPECT_EQ(cache.get_open_file(name), files[0]);
+  EXPECT_EQ(cache.get_open_file("music/../music/hold.wav"), nullptr);
 }
 
 }  // namespace

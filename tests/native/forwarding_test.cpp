@@ -146,7 +146,8 @@ TEST_F(ForwardingTest, PauseAfterG729SilenceFramesKeepsItsDuration) {
   send_sine(make_format("G729"), 20ms);
   for (int count = 0; count < 3; ++count, pause_sender(200ms)) send_rtp(18, Buffer{0x34, 0x40});
   send_sine(make_format("G729"), 20ms);
-  EXPECT_THAT(list_steps(list_rtp(), &RtpHeader::timestamp), ElementsAre(160, 1600, 1600, 1600));
+  EXPECT_THAT(list_steps(list_rtp(), &RtpHeader::timestamp), ElementsAre(160, 3 * 1600));
+  EXPECT_TRUE(list_rtp().back().header.marker);
 }
 
 TEST_F(ForwardingTest, TranscodedPacketKeepsItsContributingSources) {

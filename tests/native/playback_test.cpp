@@ -104,6 +104,37 @@ class PlaybackTest : public SessionRig {
     return list_packets([](const RtpHeader& header) { return header.payload_type == kEventType; });
   }
 
+  // Returns the code of each digit that the listener hears: it starts one when the timestamp or the code changes.
+  std::vector<int> list_digits() const {
+    std::vector<int> codes;
+    std::optional<std::pair<std::uint32_t, int>> previous;
+    for (const auto& [header, payload] : list_events()) {
+      const std::pair<std::uint32_t, int> key(header.timestamp, payload[0]);
+      if (std::exchange(previous, key) != key) codes.push_back(key.second);
+    }
+    return codes;
+  }
+
+  // Returns how many packets of audio are between the first event and the last.
+  std::ptrdiff_t count_audio_within_events() const {
+    const std::vector<std::uint8_t> types = list_fields(list_rtp(), &RtpHeader::payload_type);
+    return std::count_if(std::ranges::find(types, kEventType),
+                         std::find(types.rbegin(), types.rend(), kEventType).base(),
+                         [](std::uint8_t type) { return type != kEventType; });
+  }
+
+  // The peer holds 7 for 1 s. After 200 ms, 1 and 2 are played.
+  void play_digits_within_a_peers_digit() {
+    send_digit(7, 1s, 8000, [&](Duration elapsed) {
+      if (elapsed == 200ms) play_digits({1, 2});
+      const std::uint32_t digit_timestamp = timestamp;
+      run_call(1ms);
+      timestamp = digit_timestamp;
+    });
+    run_call(100ms, true);
+    send_digit(8, 100ms);
+  }
+
   std::shared_ptr<const audio::Prompt> music;
   std::uint64_t last_id = 0;
 };
@@ -190,7 +221,7 @@ TEST_F(PlaybackTest, ReplacesThePeersAudioButNotItsDigitsAndLeavesNoGapInItsNumb
   EXPECT_THAT(list_steps(forwarded, &RtpHeader::sequence_number), Each(1));
   EXPECT_TRUE(forwarded[14].header.marker);
   EXPECT_THAT(list_events(), SizeIs(7));
-  EXPECT_THAT(list_rtp(), SizeIs(forwarded.size() + 24));
+  EXPECT_THAT(list_rtp(), SizeIs(forwarded.size() + 20));
 }
 
 TEST_F(PlaybackTest, RefusesAMissingFileOrCodecAndKeepsForwarding) {
@@ -301,6 +332,67 @@ TEST_F(PlaybackTest, RefusedCodecDoesNotInterruptThePeersAudio) {
   run_call(200ms, /*has_peer_audio=*/true);
   EXPECT_THAT(output.errors, ElementsAre(HasSubstr("cannot transcode")));
   EXPECT_THAT(output.packets, SizeIs(10));
+}
+
+TEST_F(PlaybackTest, DigitOfThePeerThatPlayedDigitsInterruptIsHeardOnce) {
+  play_digits_within_a_peers_digit();
+  EXPECT_THAT(list_digits(), ElementsAre(7, 1, 2, 8));
+}
+
+TEST_F(PlaybackTest, ToneOfThePeerThatPlayedDigitsInterruptIsHeardOnce) {
+  start_listener(make_leg("PCMU", 20, 0));
+  play_digits_within_a_peers_digit();
+  // The relay joins the two sources.
+  Stream stream = list_rtp();
+  for (std::uint32_t position = 0; packet::RtpPacket & rtp : stream)
+    rtp.header.timestamp = std::exchange(position, position + rtp.payload.size());
+  EXPECT_EQ(detect_digits(make_format("PCMU"), stream), "7128");
+}
+
+TEST_F(PlaybackTest, DigitOfThePeerThatBeginsWithinAPlayedOneIsHeardAfterIt) {
+  play_digits({1});
+  run_call(100ms, true);
+  send_digit(7, 400ms);
+  EXPECT_THAT(list_digits(), ElementsAre(1, 7));
+}
+
+// All packets of a digit have the timestamp of its start, so each one after the file's audio would be a step back.
+TEST_F(PlaybackTest, FileIsSilentUntilTheLastEndPacketOfThePeersDigit) {
+  play_file();
+  run_call(200ms, true);
+  for (int index = 0; index < 7; ++index, advance_time(50ms))
+    send_event(7, 400 * std::min(index + 1, 4), index == 0, index >= 3);
+  EXPECT_THAT(list_events(), SizeIs(6));
+  EXPECT_EQ(count_audio_within_events(), 0);
+  EXPECT_NE(list_rtp().back().header.payload_type, kEventType);
+}
+
+TEST_F(PlaybackTest, FileResumesAfterADigitWithoutAnEnd) {
+  play_file();
+  run_call(200ms, true);
+  send_event(7, 160, true, false);
+  output.packets.clear();
+  run_call(200ms, true);
+  EXPECT_THAT(list_rtp(), SizeIs(6));
+}
+
+TEST_F(PlaybackTest, DigitInRedundantAudioPassesAPlayback) {
+  const proto::Leg leg = make_leg_with({make_format("PCMU"), make_format("red", 99)});
+  start_listener(leg, leg);
+  play_file();
+  run_call(100ms);
+  send_rtp(99, Buffer{kEventType, 7, 10, 0, 160}, true);
+  send_rtp(99, Buffer{0, 0xff, 0xff});
+  EXPECT_THAT(list_packets([](const RtpHeader& header) { return header.payload_type == 99; }), SizeIs(1));
+}
+
+TEST_F(PlaybackTest, IncompletePacketOfThePeerLeavesBeforeAPlayedDigit) {
+  start_listener(make_leg("PCMU", 60));
+  run_call(100ms, true);
+  play_digits({1}, 300ms);
+  run_call(500ms, true);
+  ASSERT_THAT(list_digits(), ElementsAre(1));
+  EXPECT_EQ(count_audio_within_events(), 0);
 }
 
 }  // namespace

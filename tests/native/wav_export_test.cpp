@@ -6,10 +6,12 @@
 #include <numbers>
 #include <sndfile.hh>
 
+#include "codec/amr_payload.hpp"
 #include "native/codecs.hpp"
 #include "recording/channel_decoder.hpp"
 #include "recording/pcap_format.hpp"
 #include "sdp/proto_conversion.hpp"
+#include "tests/audio/audio_signals.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pomona::recording {
@@ -394,6 +396,27 @@ TEST_F(WavExport, OmitsAudioOnlyIfAllowed) {
   add_level(19h, 0, 0, 1);
   finish_part("4.pcap");
   EXPECT_THAT([&] { export_parts(); }, ThrowsMessage<std::runtime_error>(HasSubstr("limit is 18 hours")));
+}
+
+TEST_F(WavExport, DecodesRedundantAmrFramesOnceAndLeavesAPauseSilent) {
+  constexpr codec::AmrFrame kSilenceDescriptor{8 << 3 | 4};
+  const sdp::CodecInfo amr{"AMR", 97, 8000};
+  declare_codec(0, amr);
+  const auto encoder = create_decoder(codecs, sdp::to_proto(amr), audio::kSampleRate).value();
+  const codec::AmrFrame frame =
+      codec::parse_amr_payload(encoder->encode_samples(test::generate_sine(500, 160)), {}).at(0);
+  std::uint16_t sequence_number = 0;
+  const auto add_frames = [&](std::uint32_t first_index, const codec::AmrFrames& frames) {
+    add_packet(20ms * first_index, get_rtp_port(0), {false, 97, sequence_number++, 160 * first_index},
+               codec::write_amr_payload(frames, {}));
+  };
+  for (std::uint32_t index = 0; index < 49; ++index) add_frames(index, {frame, frame});
+  for (std::uint32_t index = 50; index <= 66; index += 8) add_frames(index, {kSilenceDescriptor});
+  finish_part("a.pcap");
+  export_parts();
+  const audio::Samples samples = read_channel(0);
+  ASSERT_EQ(samples.size(), 67U * 160);
+  EXPECT_THAT(std::span(samples).subspan(51 * 160), testing::Each(0));
 }
 
 }  // namespace
