@@ -218,12 +218,12 @@ void RuleTable::prefetch_erasure(const Rule& rule) const {
   }
 }
 
-void RuleTable::claim_slots(const std::shared_ptr<Rule>& rule, const proto::PutRule& command) {
+void RuleTable::claim_slots(const std::shared_ptr<Rule>& rule, const proto::PutRule& command, GroupTime now) {
   for (int index = static_cast<int>(rule->legs.size()); index < command.legs_size(); ++index) {
     const std::uint32_t slot = command.legs(index).slot();
     check_invariant(rules_by_slot_.at(slot) == nullptr, "a new leg has a free slot");
     rules_by_slot_[slot] = rule;
-    slots_.claim_slot(LegSlot{slot});
+    slots_.claim_slot(LegSlot{slot}, now);
   }
 }
 
@@ -234,7 +234,7 @@ void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& c
   const bool is_new = find_rule(first_slot) == nullptr;
   if (is_new) {
     for (Snapshot* snapshot : snapshots_) snapshot->save_slot(first_slot);
-    claim_slots(std::make_shared<Rule>(), command);
+    claim_slots(std::make_shared<Rule>(), command, now);
     ++call_count_;
   } else {
     const Rule& previous = modify_rule(first_slot);
@@ -242,7 +242,7 @@ void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& c
     for (std::size_t index = 0; index < previous.legs.size(); ++index) {
       previous_endpoints.at(index) = previous.legs[index].list_held_endpoints();
     }
-    claim_slots(rules_by_slot_[to_underlying(first_slot)], command);
+    claim_slots(rules_by_slot_[to_underlying(first_slot)], command, now);
   }
 
   Rule& rule = *rules_by_slot_[to_underlying(first_slot)];
@@ -377,7 +377,7 @@ void RuleTable::finalize_rules(const proto::SlotList& first_slots, TableObserver
 
 void RuleTable::restore_free_slots(const proto::TimedValues& slots) {
   for (int index = 0; index < slots.values_size(); ++index) {
-    slots_.release_slot(static_cast<LegSlot>(slots.values(index)), std::chrono::seconds(slots.deadlines_s(index)));
+    slots_.restore_slot(static_cast<LegSlot>(slots.values(index)), std::chrono::seconds(slots.deadlines_s(index)));
   }
 }
 

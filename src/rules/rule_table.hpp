@@ -139,7 +139,7 @@ class RuleTable {
   // Each `depth`, from 0 to 2, reads what the previous one has loaded.
   void prefetch_command(const proto::Command& command, int depth) const;
   // Gives `rule` the slots of the legs that `command` adds to it.
-  void claim_slots(const std::shared_ptr<Rule>& rule, const proto::PutRule& command);
+  void claim_slots(const std::shared_ptr<Rule>& rule, const proto::PutRule& command, GroupTime now);
   void erase_rule(LegSlot first_slot, GroupTime now, TableObserver& observer);
   void set_pins(const proto::SetPins& command, GroupTime now, TableObserver& observer);
   void record_pin_change(Rule& rule, Pin previous_pin, GroupTime now);

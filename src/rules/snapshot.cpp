@@ -20,6 +20,11 @@ Snapshot::Snapshot(RuleTable& table)
       is_slot_saved_(table.slots_.first_unused_slot) {
   proto::CommandBatch batch;
   batch.add_commands()->set_restore_first_unused_slot(table.slots_.first_unused_slot);
+  proto::TimedValues& bypassed_slots = *batch.add_commands()->mutable_restore_free_slots();
+  for (const LegSlot slot : table.slots_.bypassed_slots) {
+    bypassed_slots.add_values(to_underlying(slot));
+    bypassed_slots.add_deadlines_s(0);
+  }
   for (const Engine& engine : table.engines_) *batch.add_commands()->mutable_put_engine() = engine.record;
   batch.add_commands()->mutable_set_clock_state()->set_offset_us(table.clock_offset_.count());
   if (const proto::FleetState& fleet = table.claims_.get_fleet(); !fleet.members().empty()) {

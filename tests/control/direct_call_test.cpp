@@ -40,6 +40,18 @@ TEST_F(DirectRuleTest, BridgeTakesNoEngineAndNoCapacity) {
   }
 }
 
+TEST_F(DirectRuleTest, LegsOfABridgeShareASteeringBucketFromFeatureLevel2) {
+  const auto create_bridge = [&](const std::string& id, std::uint16_t port) {
+    execute_request(CreateCall{describe_bridge(id, port)});
+    return std::pair(to_underlying(get_rule(id).legs[0].slot), to_underlying(get_rule(id).legs[1].slot));
+  };
+  EXPECT_EQ(create_bridge("a", 1000), std::pair(0U, kSteeringBucketCount));
+  EXPECT_EQ(create_bridge("b", 3000), std::pair(1U, kSteeringBucketCount + 1));
+  feature_level = FeatureLevel::release_0_3;
+  set_standbys({1, 2});
+  EXPECT_EQ(create_bridge("c", 5000), std::pair(2U, 3U));
+}
+
 TEST_F(DirectRuleTest, BridgeGetsAnEngineBelowFeatureLevel1) {
   feature_level = FeatureLevel::release_0_2;
   set_standbys({1, 2});

@@ -17,7 +17,8 @@ TEST(IdleTimeout, CallIsReapedOnlyIfAllLegsWereIdleAtOneInstant) {
   for (int index = 0; index < 2; ++index) call.add_legs()->mutable_codec()->set_clock_rate(8000);
   const control::CallRecord record = execute_request(control::CreateCall{call}).calls.at(0);
   const auto report_idle_leg = [&](std::uint32_t index, Duration expiry_time, Duration check_time) {
-    backend.report_idle_leg({LegSlot{index}, record.legs[index].ssrc, TimePoint(expiry_time), TimePoint(check_time)});
+    const LegSlot slot{index * kSteeringBucketCount};
+    backend.report_idle_leg({slot, record.legs[index].ssrc, TimePoint(expiry_time), TimePoint(check_time)});
     return execute_request(control::GetCall{"call"}).outcome;
   };
 

@@ -51,7 +51,8 @@ proto::Command make_random_command(const RuleTable& table, GroupTime now, std::m
   const bool has_free_pair = slots.find_free_slot(0, now) && slots.find_free_slot(1, now);
   if (rule == nullptr) {
     if (!has_free_pair) return command;
-    std::vector new_slots{*slots.find_free_slot(0, now), *slots.find_free_slot(1, now)};
+    const LegSlot second_slot = slots.find_free_slot(1 + random() % 20, now).value_or(*slots.find_free_slot(1, now));
+    std::vector new_slots{*slots.find_free_slot(0, now), second_slot};
     new_slots.resize(1 + random() % 2);
     return make_put_rule(std::to_string(now.count()), new_slots, 1 + random() % 60000);
   }
@@ -95,6 +96,32 @@ TEST(RuleTable, ReleasedSlotsAreReusedInOrderAfterTheQuarantine) {
   EXPECT_EQ(table.get_slots().find_free_slot(0, 5s), LegSlot{1});
   EXPECT_EQ(table.get_slots().find_free_slot(1, 5s), std::nullopt);
   EXPECT_EQ(table.get_slots().find_free_slot(1, 6s), LegSlot{0});
+}
+
+TEST(RuleTable, BypassedSlotsStayFirstAlsoInASnapshot) {
+  RuleTable table({.slot_count = 6, .port_quarantine = 4s});
+  ReleaseRecorder observer;
+  table.apply_command(make_put_rule("a", {LegSlot{0}, LegSlot{3}}, 10), 1s, observer);
+  table.apply_command(make_erase_rule(LegSlot{0}), 1s, observer);
+  RuleTable copy({.slot_count = 6});
+  ASSERT_TRUE(apply_chunk(serialize_table(table), copy, observer));
+  for (const RuleTable* replica : {&table, &copy}) {
+    std::vector<std::uint32_t> order;
+    while (const auto slot = replica->get_slots().find_free_slot(order.size(), 2s))
+      order.push_back(to_underlying(*slot));
+    EXPECT_THAT(order, testing::ElementsAre(1, 2, 4, 5));
+    EXPECT_EQ(replica->get_slots().get_free_count(), 6U);
+  }
+}
+
+TEST(RuleTable, BypassedSlotKeepsItsQuarantine) {
+  RuleTable table({.slot_count = 2, .port_quarantine = 4s});
+  ReleaseRecorder observer;
+  table.apply_command(make_put_rule("a", {LegSlot{0}, LegSlot{1}}, 10), 1s, observer);
+  table.apply_command(make_erase_rule(LegSlot{0}), 1s, observer);
+  table.apply_command(make_put_rule("b", {LegSlot{1}}, 10), 2s, observer);
+  EXPECT_EQ(table.get_slots().find_free_slot(0, 4s), std::nullopt);
+  EXPECT_EQ(table.get_slots().find_free_slot(0, 5s), LegSlot{0});
 }
 
 TEST(RuleTable, ChangingARemoteReleasesOnlyTheOldEndpoint) {

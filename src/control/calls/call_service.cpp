@@ -536,8 +536,22 @@ std::optional<Response> CallService::allocate_legs(const rules::CallDescription&
     return make_failure(Outcome::no_ports, "every virtual port is in use or in quarantine");
   }
   for (int position = 0; position < count; ++position) {
+    const auto is_available = [&](LegSlot slot) {
+      return std::ranges::count(state.legs(), to_underlying(slot), &proto::LegState::slot) == 0 &&
+             !orphan_streams_.would_accept_stream(call, slot);
+    };
+    std::optional<LegSlot> slot;
+    // In one steering bucket, the two legs of a pair have one worker, which forwards a direct call in one pass. Release
+    // 0.3.0 would move the bypassed slots behind the quarantined ones.
+    if (state.legs_size() % 2 == 1 && feature_level_ >= FeatureLevel::release_0_3_1) {
+      const std::uint32_t bucket = get_steering_bucket(LegSlot{state.legs().rbegin()->slot()});
+      slot = table_.get_slots().search_free_slots(state_.get_time(), [&](LegSlot candidate) {
+        return get_steering_bucket(candidate) == bucket && is_available(candidate);
+      });
+    }
+    if (!slot) slot = table_.get_slots().search_free_slots(state_.get_time(), is_available);
     proto::LegState& leg = *state.add_legs();
-    leg.set_slot(to_underlying(table_.get_slots().find_free_slot(position, state_.get_time()).value()));
+    leg.set_slot(to_underlying(slot.value()));
     leg.set_ssrc(to_underlying(tokens_.generate_ssrc()));
     const rules::LegDescription& description = call.legs[state.legs_size() - 1];
     // A relay of release 0.2 cannot decode this mapping.

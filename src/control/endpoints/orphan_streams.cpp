@@ -18,21 +18,22 @@ void OrphanStreams::record_packet(const dataplane::OrphanPacket& report) {
 }
 
 bool OrphanStreams::skip_used_slots(const rules::CallDescription& call, std::size_t count) {
-  // An SBC that still sends from an endpoint names it for another call only if it shares endpoints.
-  const auto accepts_source = [&](std::size_t slot) {
-    const std::optional<Ipv4Address> source = find_source(slot);
-    return source && std::ranges::any_of(call.legs, [&](const rules::LegDescription& leg) {
-             return leg.shares_endpoint && (!leg.remote.is_specified() || leg.remote.address == source);
-           });
-  };
   std::uint32_t skip_count = 0;
   for (std::uint32_t position = 0; position < skip_count + count; ++position) {
     const std::optional<LegSlot> slot = state_.get_table().get_slots().find_free_slot(position, state_.get_time());
     if (!slot) return false;
-    if (accepts_source(to_underlying(*slot))) skip_count = position + 1;
+    if (would_accept_stream(call, *slot)) skip_count = position + 1;
   }
   if (skip_count > 0) state_.execute_command([&](proto::Command& command) { command.set_skip_free_slots(skip_count); });
   return true;
+}
+
+// An SBC that still sends from an endpoint names it for another call only if it shares endpoints.
+bool OrphanStreams::would_accept_stream(const rules::CallDescription& call, LegSlot slot) const {
+  const std::optional<Ipv4Address> source = find_source(to_underlying(slot));
+  return source && std::ranges::any_of(call.legs, [&](const rules::LegDescription& leg) {
+           return leg.shares_endpoint && (!leg.remote.is_specified() || leg.remote.address == source);
+         });
 }
 
 std::optional<Ipv4Address> OrphanStreams::find_source(std::size_t slot) const {

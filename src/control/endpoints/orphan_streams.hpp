@@ -15,6 +15,8 @@ class OrphanStreams {
   // Moves the next free slots to the end of the allocation order, until `call` can have the next `count`. It cannot if
   // it would accept their stream as its own. Returns false if no slots are left.
   bool skip_used_slots(const rules::CallDescription& call, std::size_t count);
+  // Returns whether `call` would accept, as its own, a stream that still arrives at the free `slot`.
+  bool would_accept_stream(const rules::CallDescription& call, LegSlot slot) const;
 
  private:
   struct Stream {
