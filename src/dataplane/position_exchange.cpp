@@ -74,41 +74,59 @@ void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::
   }
 }
 
+// Calls `prefetch_leg`, and later `handle_entry`, for each of `entries` whose slot has a leg. The leg is not reclaimed.
+void PositionExchange::visit_entries(const auto& entries, auto prefetch_leg, auto handle_entry) {
+  const auto peek_leg = [&](LegSlot slot) { return table_.contains(slot) ? table_.peek_leg(slot) : nullptr; };
+  process_with_prefetch(
+      std::span(entries.data(), entries.size()),
+      [&](const auto& entry) {
+        if (const Leg* const leg = peek_leg(entry.slot)) prefetch_leg(*leg);
+      },
+      [&](const auto& entry) {
+        if (const Leg* const leg = peek_leg(entry.slot)) handle_entry(entry, *leg);
+      });
+}
+
 void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::PositionBatch& batch) {
-  boost::container::static_vector<Leg*, decltype(batch.positions)::static_capacity> legs;
-  for (const continuity::LegPosition& position : batch.positions) {
-    legs.push_back(table_.contains(position.slot) ? table_.find_leg(position.slot) : nullptr);
-    if (legs.back() != nullptr) legs.back()->stream.prefetch_received_position();
-  }
   const bool is_current =
       to_underlying(batch.epoch) + (context_.role.follows_switchover ? 1 : 0) >= to_underlying(context_.role.epoch);
-  for (std::size_t index = 0; index < legs.size(); ++index) {
-    const continuity::LegPosition& position = batch.positions[index];
-    if (legs[index] != nullptr && legs[index]->stream.receive_position(position.report, batch.epoch) &&
-        position.has_confirmed_source && is_current) {
-      sources_.confirm_source(*legs[index]);
-    }
-  }
+  const auto prefetch_leg = [&](const Leg& leg) {
+    leg.stream.prefetch_received_position();
+    table_.prefetch_kernel_copy(leg);
+  };
+  visit_entries(batch.positions, prefetch_leg, [&](const continuity::LegPosition& position, const Leg& /*leg*/) {
+    Leg& leg = *table_.find_leg(position.slot);
+    if (leg.stream.receive_position(position.report, batch.epoch) && position.has_confirmed_source && is_current)
+      sources_.confirm_source(leg);
+  });
 }
 
 void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::TotalsBatch& batch) {
-  for (const continuity::LegTotals& totals : batch.totals) {
-    Leg* const leg = table_.contains(totals.slot) ? table_.find_leg(totals.slot) : nullptr;
-    if (leg == nullptr || leg->outbound.ssrc != totals.ssrc) continue;
-    if (totals.received_packet_count > leg->inbound.statistics.packet_count) {
-      leg->inbound.statistics = {totals.received_byte_count, totals.received_packet_count, totals.lost_packet_count};
+  const auto prefetch_leg = [&](const Leg& leg) {
+    prefetch_line(&leg.inbound);
+    prefetch_line(&leg.outbound);
+    prefetch_line(&leg.swept_sent_packet_count);
+    table_.prefetch_kernel_copy(leg);
+  };
+  visit_entries(batch.totals, prefetch_leg, [&](const continuity::LegTotals& totals, const Leg& /*leg*/) {
+    Leg& leg = *table_.find_leg(totals.slot);
+    if (leg.outbound.ssrc != totals.ssrc) return;
+    if (totals.received_packet_count > leg.inbound.statistics.packet_count) {
+      leg.inbound.statistics = {totals.received_byte_count, totals.received_packet_count, totals.lost_packet_count};
     }
-    leg->swept_sent_packet_count = std::max<std::uint32_t>(
-        totals.sent_packet_count, leg->swept_sent_packet_count + std::exchange(leg->outbound.sent_packet_count, 0));
-  }
+    leg.swept_sent_packet_count = std::max<std::uint32_t>(
+        totals.sent_packet_count, leg.swept_sent_packet_count + std::exchange(leg.outbound.sent_packet_count, 0));
+  });
 }
 
 void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::QualityBatch& batch) {
-  for (const continuity::QualityCopy& copy : batch.copies) {
-    const Leg* const leg = table_.contains(copy.slot) ? table_.peek_leg(copy.slot) : nullptr;
-    if (leg == nullptr || leg->outbound.ssrc != copy.ssrc) continue;
-    table_.get_meter(*leg).adopt_copy(copy.quality, copy.receiver_report);
-  }
+  const auto prefetch_leg = [&](const Leg& leg) {
+    prefetch_line(&leg.outbound);
+    prefetch_bytes(&table_.get_meter(leg), sizeof(continuity::QualityMeter));
+  };
+  visit_entries(batch.copies, prefetch_leg, [&](const continuity::QualityCopy& copy, const Leg& leg) {
+    if (leg.outbound.ssrc == copy.ssrc) table_.get_meter(leg).adopt_copy(copy.quality, copy.receiver_report);
+  });
 }
 
 void PositionExchange::send_due_messages(bool is_forwarding) {

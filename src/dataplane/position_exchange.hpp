@@ -57,6 +57,7 @@ class PositionExchange {
   void handle_message(Ipv4Address source, const continuity::PositionBatch& batch);
   void handle_message(Ipv4Address source, const continuity::TotalsBatch& batch);
   void handle_message(Ipv4Address source, const continuity::QualityBatch& batch);
+  void visit_entries(const auto& entries, auto prefetch_leg, auto handle_entry);
   void send_requests();
   void report_leg(Leg& leg, bool is_final);
   void send_batches(Subscription& subscription);
