@@ -81,10 +81,7 @@ bool Stream::is_late_or_duplicate(const packet::RtpHeader& header, const Context
     return static_cast<std::uint16_t>(hot_.highest_sequence - header.sequence_number - sequence_offset) < max_distance;
   };
   // A steady stream needs only its hot state.
-  if (hot_.sequence_limit != static_cast<std::uint16_t>(hot_.highest_sequence) &&
-      hot_.epoch == static_cast<std::uint16_t>(context.epoch)) {
-    return header.ssrc == Ssrc{hot_.source_ssrc} && is_behind(hot_.sequence_offset);
-  }
+  if (has_fast_path(context)) return header.ssrc == Ssrc{hot_.source_ssrc} && is_behind(hot_.sequence_offset);
   if (local_.epoch != context.epoch || local_.is_position_inherited) return false;
   if (is_current_source(header.ssrc)) return is_behind(hot_.sequence_offset);
   return local_.has_local_anchor && local_.proposal->anchor.source_ssrc == header.ssrc &&

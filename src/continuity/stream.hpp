@@ -85,6 +85,11 @@ class Stream {
   // Installs a committed mapping, whichever relay proposed it.
   void install_mapping(const Mapping& mapping);
 
+  // Returns false if the next packet needs translate_irregular_packet(), whatever it is. Reads only the hot bytes.
+  bool has_fast_path(const Context& context) const {
+    return hot_.epoch == static_cast<std::uint16_t>(context.epoch) &&
+           hot_.sequence_limit != static_cast<std::uint16_t>(hot_.highest_sequence);
+  }
   // Returns true for Verdict::forward, and false if the packet needs translate_irregular_packet().
   bool translate_steady_packet(packet::RtpHeader& header, std::size_t payload_size, const Context& context) {
     SteadyPacket packet{to_underlying(header.ssrc), header.timestamp, header.sequence_number,

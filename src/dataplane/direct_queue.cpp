@@ -2,13 +2,17 @@
 
 namespace pomona::dataplane {
 
+DirectQueue::DirectQueue(WorkerContext& context, FlowTable& table) : context_(context), table_(table) {
+  for (std::uint32_t bucket = 0; bucket < kSteeringBucketCount; ++bucket)
+    worker_indexes_[bucket] = bucket % worker_count_;
+}
+
 std::uint8_t* DirectQueue::append_frame(const InboundFlow& flow, Bytes received_frame, packet::TunnelType type,
                                         Bytes media) {
   const LegSlot slot = flow.target_slot;
-  const std::uint32_t worker_index = get_steering_bucket(slot) % worker_count_;
+  const std::uint32_t worker_index = get_worker_index(slot);
   Output& output = outputs_[worker_index];
-  const std::size_t payload_size = packet::kTunnelHeaderSize + media.size();
-  const std::size_t size = frame_template_.get_header_size() + payload_size;
+  const std::size_t size = frame_template_.get_header_size() + packet::kTunnelHeaderSize + media.size();
   if ((output.batch == nullptr && !start_batch(output, context_.shared.channels[worker_index])) ||
       output.batch->bytes.size() + size > output.max_size || !table_.add_pending_frame(slot)) [[unlikely]] {
     context_.count_drop(DropReason::hold_overflow);
@@ -17,8 +21,13 @@ std::uint8_t* DirectQueue::append_frame(const InboundFlow& flow, Bytes received_
   DirectBatch& batch = *output.batch;
   batch.frames.push_back({slot, static_cast<std::uint32_t>(size)});
   batch.bytes.resize(batch.bytes.size() + size, boost::container::default_init);
-  std::uint8_t* const frame = batch.bytes.data() + batch.bytes.size() - size;
+  return write_frame(batch.bytes.data() + batch.bytes.size() - size, flow, received_frame, type, media);
+}
 
+std::uint8_t* DirectQueue::write_frame(std::uint8_t* frame, const InboundFlow& flow, Bytes received_frame,
+                                       packet::TunnelType type, Bytes media) const {
+  const LegSlot slot = flow.target_slot;
+  const std::size_t payload_size = packet::kTunnelHeaderSize + media.size();
   const DataplaneConfig& config = context_.config;
   const std::uint16_t port = get_tunnel_port(slot);
   std::uint8_t* cursor = frame_template_.write_header(frame, context_.mac, {config.media_address, port},

@@ -10,8 +10,16 @@ namespace pomona::dataplane {
 
 class DirectQueue {
  public:
-  DirectQueue(WorkerContext& context, FlowTable& table) : context_(context), table_(table) {}
+  static constexpr std::size_t kMaxFrameSize = port::kMaxFrameSize + packet::kTunnelHeaderSize;
 
+  DirectQueue(WorkerContext& context, FlowTable& table);
+
+  bool is_own_slot(LegSlot slot) const { return get_worker_index(slot) == context_.worker_index; }
+
+  // Writes the frame of append_frame() to `frame`, which has room for kMaxFrameSize bytes, and queues nothing. Returns
+  // the copy of `media`, which ends the frame.
+  std::uint8_t* write_frame(std::uint8_t* frame, const InboundFlow& flow, Bytes received_frame, packet::TunnelType type,
+                            Bytes media) const;
   // Appends a frame with `media`, which the leg of `flow` has received in `received_frame`. Returns the copy of
   // `media`, or nullptr after counting a drop.
   std::uint8_t* append_frame(const InboundFlow& flow, Bytes received_frame, packet::TunnelType type, Bytes media);
@@ -32,12 +40,15 @@ class DirectQueue {
     std::size_t previous_frame_count = 0;
   };
 
+  std::uint32_t get_worker_index(LegSlot slot) const { return worker_indexes_[get_steering_bucket(slot)]; }
   // Returns false if the receiver's queue is full.
   bool start_batch(Output& output, WorkerChannel& receiver);
 
   WorkerContext& context_;
   FlowTable& table_;
   const std::uint32_t worker_count_ = context_.shared.channels.size();
+  // By steering bucket. It saves the packet path a division.
+  std::array<std::uint8_t, kSteeringBucketCount> worker_indexes_{};
   const packet::UdpFrameTemplate frame_template_{
       {.ethernet = {.vlan_id = context_.config.vlan_id}, .dscp = packet::kDscpExpeditedForwarding}};
   std::vector<Output> outputs_ = std::vector<Output>(worker_count_);

@@ -128,7 +128,7 @@ class FlowTable {
  public:
   explicit FlowTable(std::uint32_t slot_count)
       : slot_count_(slot_count),
-        entry_numbers_(slot_count * sizeof(std::uint32_t)),
+        entry_numbers_(slots_per_bucket_ * kSteeringBucketCount * sizeof(std::uint32_t)),
         entries_(slot_count * sizeof(Leg)),
         meters_(slot_count * sizeof(continuity::QualityMeter)) {
     entry_numbers_.prefault_range(0, entry_numbers_.get_size());
@@ -184,13 +184,15 @@ class FlowTable {
   std::span<Leg> get_entries() const { return {entries_.get_pointer<Leg>(), entry_count_}; }
 
  private:
-  // One more than the entry's index, or 0.
+  // One more than the entry's index, or 0. The order is by steering bucket, so that one worker's numbers are dense.
   std::uint32_t& get_entry_number(LegSlot slot) const {
-    return entry_numbers_.get_pointer<std::uint32_t>()[to_underlying(slot)];
+    return entry_numbers_.get_pointer<std::uint32_t>()[get_steering_bucket(slot) * slots_per_bucket_ +
+                                                       to_underlying(slot) / kSteeringBucketCount];
   }
 
   LegLender* lender_ = nullptr;
   std::uint32_t slot_count_;
+  std::size_t slots_per_bucket_ = (slot_count_ + kSteeringBucketCount - 1) / kSteeringBucketCount;
   std::uint32_t entry_count_ = 0;
   MemoryRegion entry_numbers_;
   MemoryRegion entries_;

@@ -13,9 +13,6 @@ static_assert(continuity::kMaxRtcpGrowth <= packet::kTunnelHeaderSize);
 // Covers kMaxFrameAge and a backlog, at a ptime of 10 ms with interleaved events.
 constexpr std::uint32_t kMaxHeldFramesPerLeg = 128;
 
-// The first packet of each engine stream in an epoch reads most of its leg. This covers the usual ptimes.
-constexpr Duration kWarmUpDuration = 80ms;
-
 // Tells a late packet from a sender that steps only its sequence numbers back.
 constexpr Duration kMaxJitter = 100ms;
 
@@ -30,6 +27,23 @@ bool is_oversized(Bytes media, const Leg& leg) {
 bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t payload_type) {
   return direction == port::Direction::to_remote ? leg.stream.is_event_type(payload_type)
                                                  : leg.remote_payload_types.get_class(payload_type).is_event;
+}
+
+// Passes `items` through three stages, in bursts. Each stage is one burst behind the previous one, whose prefetches
+// have then completed.
+template <typename Item>
+[[gnu::always_inline]] inline void process_in_stages(std::span<Item> items, auto find_leg, auto inspect_leg,
+                                                     auto forward_item) {
+  std::span<Item> found_items;
+  std::span<Item> inspected_items;
+  while (!items.empty() || !found_items.empty() || !inspected_items.empty()) {
+    const std::span<Item> next_items = items.first(std::min(items.size(), kPrefetchBurstSize));
+    items = items.subspan(next_items.size());
+    for (Item& item : next_items) find_leg(item);
+    for (Item& item : inspected_items) forward_item(item);
+    for (Item& item : found_items) inspect_leg(item);
+    inspected_items = std::exchange(found_items, next_items);
+  }
 }
 
 }  // namespace
@@ -61,15 +75,15 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   transmitter_.finish_udp();
 }
 
-[[gnu::always_inline]] inline void MediaForwarder::send_rtp_to_remote(const MediaFrame& frame, OutboundFlow& flow,
-                                                                      const MacAddress& next_hop,
+[[gnu::always_inline]] inline void MediaForwarder::send_rtp_to_remote(const Bytes& media, const LegSlot& slot,
+                                                                      OutboundFlow& flow, const MacAddress& next_hop,
                                                                       const packet::RtpHeader& header) {
-  std::uint8_t* output = transmitter_.allocate_udp(Fencing::required, frame.media.size());
+  std::uint8_t* output = transmitter_.allocate_udp(Fencing::required, media.size());
   ++flow.sent_packet_count;
   WorkerContext::add_count(context_.channel.counters.to_remote_packet_count);
-  output = transmitter_.write_udp_header(output, next_hop, context_.config.endpoint_space.get_endpoint(frame.slot),
-                                         {flow.remote_address, flow.remote_port}, frame.media.size());
-  std::memcpy(output, frame.media.data(), frame.media.size());
+  output = transmitter_.write_udp_header(output, next_hop, context_.config.endpoint_space.get_endpoint(slot),
+                                         {flow.remote_address, flow.remote_port}, media.size());
+  std::memcpy(output, media.data(), media.size());
   packet::rewrite_rtp_header(output, header);
   transmitter_.finish_udp();
 }
@@ -97,12 +111,24 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
                    frame.media.size(), continuity::to_arrival_ticks(arrival_time_us_, flow.clock_rate), is_event);
 }
 
-[[gnu::always_inline]] inline void MediaForwarder::send_rtp_to_peer_leg(const MediaFrame& frame, const Leg& leg,
-                                                                        packet::RtpHeader header) {
-  std::uint8_t* const copy = direct_queue_.append_frame(leg.inbound, frame.frame, packet::TunnelType::rtp, frame.media);
-  if (copy == nullptr || !leg.inbound.maps_payload_types) return;
+void MediaForwarder::send_to_peer_leg(const MediaFrame& frame) {
+  const InboundFlow& flow = frame.leg->inbound;
+  if (direct_queue_.is_own_slot(flow.target_slot)) [[likely]] {
+    PeerPacket& packet = peer_packets_[peer_packet_count_++];
+    packet.received = &frame;
+    packet.slot = flow.target_slot;
+    return table_.prefetch_index(packet.slot);
+  }
+  if (std::uint8_t* const copy = direct_queue_.append_frame(flow, frame.frame, packet::TunnelType::rtp, frame.media))
+    map_payload_type(*frame.leg, copy);
+}
+
+// Gives `rtp`, which `leg` has received, the payload type of the peer leg.
+void MediaForwarder::map_payload_type(const Leg& leg, std::uint8_t* rtp) const {
+  if (!leg.inbound.maps_payload_types) return;
+  packet::RtpHeader header = packet::read_rtp_header(rtp);
   header.payload_type = legs_.map_payload_type(leg, header.payload_type);
-  packet::rewrite_rtp_header(copy, header);
+  packet::rewrite_rtp_header(rtp, header);
 }
 
 // A frame of a direct call is from the DirectQueue: this relay's, or in a switchover the previous active's.
@@ -148,7 +174,7 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   }
   if (leg.is_direct()) {
     record_rtp(frame, leg, rtp->header);
-    return send_rtp_to_peer_leg(frame, leg, rtp->header);
+    return send_to_peer_leg(frame);
   }
   const MacAddress* const next_hop = resolve_engine(frame, flow);
   if (next_hop == nullptr) return;
@@ -185,7 +211,44 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
     return forward_irregular_rtp(frame, leg, *next_hop);
   }
   header.ssrc = flow.ssrc;
-  send_rtp_to_remote(frame, flow, *next_hop, header);
+  send_rtp_to_remote(frame.media, frame.slot, flow, *next_hop, header);
+}
+
+// A steady packet needs no tunnel frame, because nothing holds it.
+[[gnu::always_inline]] inline void MediaForwarder::forward_from_peer_leg(const PeerPacket& packet) {
+  const MediaFrame& received = *packet.received;
+  OutboundFlow& flow = packet.leg->outbound;
+  const Neighbor& next_hop = neighbors_.get_neighbor(flow.next_hop);
+  if (flow.pin_token == received.leg->inbound.pin_token && flow.pin_token != PinToken::none &&
+      flow.engine == kNoEngine && !received.leg->inbound.is_opaque && flow.remote_port != 0 && next_hop.is_resolved)
+      [[likely]] {
+    auto [header, payload] = *packet::parse_rtp(received.media);
+    header.payload_type = legs_.map_payload_type(*received.leg, header.payload_type);
+    if (packet.leg->stream.translate_steady_packet(header, payload.size(), context_.stream_context)) [[likely]] {
+      header.ssrc = flow.ssrc;
+      return send_rtp_to_remote(received.media, packet.slot, flow, next_hop.mac, header);
+    }
+  }
+  forward_as_tunnel_frame(packet);
+}
+
+// Handles the packet as if it had come through the DirectQueue.
+[[gnu::noinline]] void MediaForwarder::forward_as_tunnel_frame(const PeerPacket& packet) {
+  const MediaFrame& received = *packet.received;
+  if (is_oversized(received.media, *packet.leg)) return context_.count_drop(DropReason::oversized);
+  const InboundFlow& flow = received.leg->inbound;
+  std::array<std::uint8_t, DirectQueue::kMaxFrameSize> buffer;
+  std::uint8_t* const media =
+      direct_queue_.write_frame(buffer.data(), flow, received.frame, packet::TunnelType::rtp, received.media);
+  map_payload_type(*received.leg, media);
+  forward_from_engine({.frame = {buffer.data(), media + received.media.size()},
+                       .media = {media, received.media.size()},
+                       .source = {context_.config.media_address},
+                       .slot = packet.slot,
+                       .kind = MediaKind::engine_rtp,
+                       .pin_token = flow.pin_token,
+                       .leg = packet.leg},
+                      *packet.leg);
 }
 
 [[gnu::noinline]] void MediaForwarder::forward_irregular_rtp(const MediaFrame& frame, Leg& leg,
@@ -195,7 +258,7 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   const continuity::Context& stream_context = context_.stream_context;
   if (!leg.stream.is_event_type(header.payload_type) &&
       (table_.has_overtaken_frames(leg, port::Direction::to_remote) ||
-       (leg.stream.precedes_sent_packet(header, stream_context) && is_from_peer(frame)))) {
+       (is_from_peer(frame) && leg.stream.precedes_sent_packet(header, stream_context)))) {
     return context_.count_drop(DropReason::late_or_duplicate);
   }
   const Verdict verdict = leg.stream.translate_irregular_packet(
@@ -204,7 +267,7 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   if (verdict != Verdict::forward) return reject_rtp(frame, leg, verdict);
   if (!leg.held_frames.is_empty()) legs_.schedule_release(leg, stream_context.now);
   header.ssrc = leg.outbound.ssrc;
-  send_rtp_to_remote(frame, leg.outbound, next_hop, header);
+  send_rtp_to_remote(frame.media, frame.slot, leg.outbound, next_hop, header);
 }
 
 // A blocked packet counts as received, so that the leg's statistics show no loss.
@@ -216,30 +279,63 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   return true;
 }
 
+// RTCP, and the first packet after a takeover or a re-pin, read more of a leg than its hot line.
+[[gnu::always_inline]] inline void MediaForwarder::prefetch_cold_lines(const MediaFrame& frame) const {
+  const Leg* const leg = frame.leg;
+  if (leg == nullptr) return;
+  if (frame.kind == MediaKind::remote_rtcp_port || frame.kind == MediaKind::engine_rtcp) [[unlikely]] {
+    prefetch_bytes(leg, sizeof(Leg));
+    prefetch_bytes(&table_.get_meter(*leg), sizeof(continuity::QualityMeter));
+  } else if (frame.is_from_engine()) {
+    if (!leg->stream.has_fast_path(context_.stream_context)) prefetch_bytes(leg, sizeof(Leg));
+  } else if (leg->inbound.payload_type == UINT8_MAX) [[unlikely]] {
+    prefetch_bytes(&leg->remote_payload_types, sizeof(PayloadTypeTable));
+  }
+}
+
 void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   arrival_time_us_ = (context_.now - context_.activation_time) / 1us;
   // With a virtual MAC, no neighbor has to learn anything.
   has_confirmed_next_hop_ = context_.config.uses_virtual_mac;
   context_.stream_context.is_overloaded = context_.continuous_frame_count > kMaxContinuousFrameCount;
-  const bool is_warming_up = context_.now < context_.activation_time + kWarmUpDuration;
-  const auto find_and_prefetch_leg = [&](MediaFrame& frame) {
+  const auto find_leg = [&](MediaFrame& frame) {
     frame.leg = table_.find_leg(frame.slot);
     if (frame.leg == nullptr) return;
     prefetch_line(frame.is_from_engine() ? static_cast<const void*>(&frame.leg->outbound) : &frame.leg->inbound);
-    if (is_warming_up && frame.is_from_engine()) [[unlikely]] {
-      prefetch_bytes(frame.leg, sizeof(Leg));
+  };
+  process_in_stages(
+      frames, find_leg, [&](const MediaFrame& frame) { prefetch_cold_lines(frame); },
+      [&](const MediaFrame& frame) {
+        if (frame.leg == nullptr || is_oversized(frame.media, *frame.leg)) [[unlikely]] {
+          context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
+          if (frame.leg == nullptr && !frame.is_from_engine())
+            legs_.report_orphan_packet(frame.slot, frame.source.address);
+        } else if (frame.is_from_engine()) {
+          forward_from_engine(frame, *frame.leg);
+        } else {
+          forward_from_remote(frame, *frame.leg);
+        }
+      });
+  forward_peer_packets();
+}
+
+// They follow the group's tunnel frames, among which are the earlier packets that their legs have held.
+void MediaForwarder::forward_peer_packets() {
+  const auto find_leg = [&](PeerPacket& packet) {
+    packet.leg = table_.find_leg(packet.slot);
+    if (packet.leg != nullptr) prefetch_line(&packet.leg->outbound);
+  };
+  const auto inspect_leg = [&](const PeerPacket& packet) {
+    if (packet.leg != nullptr && !packet.received->leg->inbound.is_opaque &&
+        !packet.leg->stream.has_fast_path(context_.stream_context)) [[unlikely]] {
+      prefetch_bytes(packet.leg, sizeof(Leg));
     }
   };
-  process_with_prefetch(frames, find_and_prefetch_leg, [&](const MediaFrame& frame) {
-    if (frame.leg == nullptr || is_oversized(frame.media, *frame.leg)) [[unlikely]] {
-      context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
-      if (frame.leg == nullptr && !frame.is_from_engine()) legs_.report_orphan_packet(frame.slot, frame.source.address);
-    } else if (frame.is_from_engine()) {
-      forward_from_engine(frame, *frame.leg);
-    } else {
-      forward_from_remote(frame, *frame.leg);
-    }
-  });
+  process_in_stages(std::span(peer_packets_).first(std::exchange(peer_packet_count_, 0)), find_leg, inspect_leg,
+                    [&](const PeerPacket& packet) {
+                      if (packet.leg == nullptr) return context_.count_drop(DropReason::unknown_leg);
+                      forward_from_peer_leg(packet);
+                    });
 }
 
 bool MediaForwarder::is_late_or_duplicate(LegSlot slot, Bytes media) const {

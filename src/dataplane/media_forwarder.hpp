@@ -1,5 +1,4 @@
-// The packet path for RTP and RTCP, in both directions. For a direct call, the DirectQueue takes the place of the
-// engine.
+// The packet path for RTP and RTCP, in both directions. For a direct call, the peer leg takes the place of the engine.
 #pragma once
 
 #include "dataplane/direct_queue.hpp"
@@ -54,6 +53,18 @@ class MediaForwarder {
   bool is_overtaken_audio(LegSlot slot, port::Direction direction, Bytes media) const;
 
  private:
+  // RTP or an opaque datagram from the SBC of a direct leg, whose peer leg belongs to this worker too.
+  struct PeerPacket {
+    const MediaFrame* received = nullptr;
+    // Of the peer leg.
+    LegSlot slot{};
+    Leg* leg = nullptr;
+  };
+
+  void prefetch_cold_lines(const MediaFrame& frame) const;
+  void forward_peer_packets();
+  void forward_from_peer_leg(const PeerPacket& packet);
+  void forward_as_tunnel_frame(const PeerPacket& packet);
   bool is_from_peer(const MediaFrame& frame) const;
   bool has_expected_source(const MediaFrame& frame, const OutboundFlow& flow) const;
   bool is_late_from_peer(const MediaFrame& frame, const InboundFlow& flow, const packet::RtpHeader& header) const;
@@ -71,11 +82,13 @@ class MediaForwarder {
 
   void confirm_next_hop(const MediaFrame& frame, Leg& leg);
   void reject_rtp(const MediaFrame& frame, Leg& leg, continuity::Verdict verdict);
-  void send_rtp_to_peer_leg(const MediaFrame& frame, const Leg& leg, packet::RtpHeader header);
+  // For a frame that is not RTCP.
+  void send_to_peer_leg(const MediaFrame& frame);
+  void map_payload_type(const Leg& leg, std::uint8_t* rtp) const;
   const MacAddress* resolve_engine(const MediaFrame& frame, const InboundFlow& flow);
   void send_to_engine(const MediaFrame& frame, const InboundFlow& flow, const MacAddress& next_hop,
                       packet::TunnelType type, const Bytes& media);
-  void send_rtp_to_remote(const MediaFrame& frame, OutboundFlow& flow, const MacAddress& next_hop,
+  void send_rtp_to_remote(const Bytes& media, const LegSlot& slot, OutboundFlow& flow, const MacAddress& next_hop,
                           const packet::RtpHeader& header);
 
   WorkerContext& context_;
@@ -88,6 +101,9 @@ class MediaForwarder {
   FramePool& pool_;
   Transmitter& transmitter_;
   DirectQueue& direct_queue_;
+  // Of the current group of frames.
+  std::array<PeerPacket, kMaxGroupSize> peer_packets_;
+  std::size_t peer_packet_count_ = 0;
   // Of the current batch, since the activation.
   std::uint64_t arrival_time_us_ = 0;
   // One confirmation per batch spreads their cost, which would otherwise delay the first packets after a takeover.

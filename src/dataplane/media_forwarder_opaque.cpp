@@ -20,9 +20,12 @@ void count_datagram(continuity::ReceptionStatistics& statistics, Bytes datagram)
 
 void MediaForwarder::send_opaque_to_peer_leg(const MediaFrame& frame, Leg& leg) {
   const bool is_rtcp = frame.kind == MediaKind::remote_rtcp_port || (leg.rtcp_mux && packet::is_rtcp(frame.media));
-  if (!is_rtcp) count_datagram(leg.inbound.statistics, frame.media);
-  direct_queue_.append_frame(leg.inbound, frame.frame, is_rtcp ? packet::TunnelType::rtcp : packet::TunnelType::rtp,
-                             frame.media);
+  if (is_rtcp) {
+    direct_queue_.append_frame(leg.inbound, frame.frame, packet::TunnelType::rtcp, frame.media);
+  } else {
+    count_datagram(leg.inbound.statistics, frame.media);
+    send_to_peer_leg(frame);
+  }
 }
 
 void MediaForwarder::send_opaque_to_remote(const MediaFrame& frame, Leg& leg) {

@@ -104,6 +104,30 @@ TEST_P(DirectCallTest, RenumbersAudioAndDigits) {
   EXPECT_EQ(sent.to_remote[1].payload, test::make_rtp({true, 96, 2, 320, callee.ssrc}, Frame{7, 10, 0, 160}));
 }
 
+TEST_P(DirectCallTest, RenumbersSteadyAudio) {
+  caller.peer->payload_types.add_payload_type(0, 96);
+  submit_legs();
+  send_audio(4);
+  EXPECT_THAT(list_sequence_numbers(), ElementsAre(1, 2, 3, 4));
+  for (const SentDatagram& datagram : sent.to_remote) EXPECT_EQ(datagram.get_rtp_header().payload_type, 96);
+}
+
+TEST_P(DirectCallTest, SteadyStreamStopsWhenOnlyThePeerLegChanges) {
+  send_audio(3);
+  callee.sends_rtp_to_remote = false;
+  submit_command(callee);
+  send_audio(1);
+  callee.sends_rtp_to_remote = true;
+  callee.pin_token = PinToken{78};
+  submit_command(callee);
+  send_audio(1);
+  submit_command(ClearLeg{callee.slot});
+  send_audio(1);
+  EXPECT_THAT(list_sequence_numbers(), ElementsAre(1, 2, 3));
+  for (const DropReason reason : {DropReason::remote_not_receiving, DropReason::stale_pin, DropReason::unknown_leg})
+    EXPECT_EQ(get_drop_count(reason), 1U);
+}
+
 TEST_P(DirectCallTest, TranslatesRtcpForBothStreams) {
   // The callee restarts its source, which gives the stream to the caller a sequence offset of 2 - 500.
   receive_frame(make_remote_frame(callee, make_rtp(1, Ssrc{11})));
