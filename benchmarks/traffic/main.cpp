@@ -61,7 +61,7 @@ class DirectCalls {
   std::uint8_t* allocate_at_border(const LegRoute& route, bool is_rtcp, std::size_t size) {
     const MutableBytes bytes = allocate_bytes(size);
     const packet::TunnelType type = is_rtcp ? packet::TunnelType::rtcp : packet::TunnelType::rtp;
-    tunneled_.push_back({{.type = type, .slot = *kEndpoints.find_slot(route.remote)}, bytes});
+    tunneled_.push_back({{.type = type, .slot = *kEndpoints.find_slot(route.endpoints.remote)}, bytes});
     return bytes.data();
   }
 

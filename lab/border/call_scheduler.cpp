@@ -106,7 +106,9 @@ void CallScheduler::run_phase() {
 }
 
 bool CallScheduler::may_busy_poll() const {
-  return phase_ == Phase::measuring && !is_closed_loop() &&
+  // Media that takes several threads of one border needs the cores, and its pinned workers would wait for this thread.
+  const auto has_one_thread = [](const BorderPlan& border) { return border.thread_count == 1; };
+  return phase_ == Phase::measuring && !is_closed_loop() && std::ranges::all_of(plan_.borders, has_one_thread) &&
          plan_.scenario.traffic.setups_per_s <= kMaxBusyPollSetupsPerS && plan_.has_spare_cores();
 }
 

@@ -124,7 +124,7 @@ void MediaWorker::send_ng_requests() {
   const std::vector<NgSocket::Datagram> requests = ng_socket_->take_requests();
   if (requests.empty()) return;
   for (const auto& [destination, payload] : requests) {
-    const LegRoute route{.local = {local_endpoints_.first_address, kNgClientPort}, .remote = destination};
+    const LegRoute route{.endpoints = {{local_endpoints_.first_address, kNgClientPort}, destination}};
     if (std::uint8_t* const output = allocate_packet(route, false, payload.size())) std::ranges::copy(payload, output);
   }
   queue_.transmit_frames();
@@ -155,10 +155,10 @@ void MediaWorker::send_arp(const packet::ArpMessage& message) {
 }
 
 inline std::uint8_t* MediaWorker::allocate_packet(const LegRoute& route, bool is_rtcp, std::size_t size) {
-  const ArpCache::Entry next_hop = arp_cache_.get_entry(route.remote.address);
+  const ArpCache::Entry next_hop = arp_cache_.get_entry(route.endpoints.remote.address);
   if (next_hop.is_resolved == 0) return nullptr;
   packet::UdpFrameHeader header{
-      .source = route.local, .destination = route.remote, .dscp = packet::kDscpExpeditedForwarding};
+      .source = route.endpoints.local, .destination = route.endpoints.remote, .dscp = packet::kDscpExpeditedForwarding};
   header.source.port += is_rtcp;
   header.destination.port += is_rtcp;
   std::uint8_t* const frame = allocate_frame(header.get_size() + size);

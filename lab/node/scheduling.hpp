@@ -18,10 +18,12 @@ inline void request_real_time_scheduling(std::uint32_t core_count) {
 }
 
 // Wake-ups cost a lightly loaded engine more than its packets do. So the engines of one machine together wake about
-// 1,000 times per second and core, within the limits below.
+// 1,000 times per second and core, within the limits below, and as rarely as possible if all calls are direct.
 inline Duration select_tick_interval(const ClusterPlan& plan, const EnginePlan& engine) {
+  constexpr Duration kMaxInterval = 5ms;
+  if (plan.engine_packet_fraction == 0) return kMaxInterval;
   const auto engine_count = std::ranges::count(plan.engines, engine.host_index, &EnginePlan::host_index);
-  return std::clamp<Duration>(1000us * engine_count / std::int64_t{plan.settings.core_count}, 1ms, 5ms);
+  return std::clamp<Duration>(1000us * engine_count / std::int64_t{plan.settings.core_count}, 1ms, kMaxInterval);
 }
 
 }  // namespace pomona::lab

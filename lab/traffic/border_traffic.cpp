@@ -6,15 +6,15 @@ namespace {
 
 // Sets the leg's remote endpoint, or checks it against that of earlier packets.
 bool check_source(LegRecord& leg, Endpoint source, TimePoint now, EvidenceRecorder& recorder) {
-  if (leg.route.remote == source) [[likely]] {
+  if (leg.route.endpoints.remote == source) [[likely]] {
     return true;
   }
-  if (leg.route.remote.is_specified()) {
-    recorder.record_anomaly({Anomaly::wrong_source, leg.checker.get_stream(), now, encode_endpoint(leg.route.remote),
-                             encode_endpoint(source)});
+  if (leg.route.endpoints.remote.is_specified()) {
+    recorder.record_anomaly({Anomaly::wrong_source, leg.checker.get_stream(), now,
+                             encode_endpoint(leg.route.endpoints.remote), encode_endpoint(source)});
     return false;
   }
-  leg.route.remote = source;
+  leg.route.endpoints.remote = source;
   return true;
 }
 
@@ -32,17 +32,18 @@ BorderTraffic::BorderTraffic(const VirtualEndpointSpace& local_endpoints, std::u
                              LegTable::PacketAllocator allocate_packet)
     : local_endpoints_(local_endpoints),
       legs_(0, seed, store, std::move(allocate_packet)),
-      endpoints_(local_endpoints.get_slot_count()) {}
+      endpoints_(local_endpoints.get_slot_count()),
+      prepared_legs_(endpoints_.size()) {}
 
 void BorderTraffic::prepare_leg(LegSlot slot, const CallProfile& profile, std::uint32_t leg_index) {
-  endpoints_[to_underlying(slot)].prepared_leg = &legs_.create_leg(
+  prepared_legs_[to_underlying(slot)] = &legs_.create_leg(
       get_leg_profile(profile, leg_index), make_stream_id(profile.call, leg_index, Direction::to_engine),
-      {.local = local_endpoints_.get_endpoint(slot)});
+      {.endpoints = {.local = local_endpoints_.get_endpoint(slot)}});
 }
 
 void BorderTraffic::cancel_leg(LegSlot slot) {
   EndpointState& endpoint = endpoints_[to_underlying(slot)];
-  replaced_legs_.emplace_back(&endpoint, std::exchange(endpoint.prepared_leg, nullptr));
+  replaced_legs_.emplace_back(&endpoint, std::exchange(prepared_legs_[to_underlying(slot)], nullptr));
 }
 
 void BorderTraffic::mark_queue_empty() {
@@ -53,10 +54,10 @@ void BorderTraffic::mark_queue_empty() {
 void BorderTraffic::start_leg(LegSlot slot, Endpoint virtual_endpoint, std::optional<Ssrc> ssrc, TimePoint now) {
   EndpointState& endpoint = endpoints_[to_underlying(slot)];
   if (endpoint.owner != nullptr) replaced_legs_.emplace_back(&endpoint, endpoint.owner);
-  endpoint.owner = std::exchange(endpoint.prepared_leg, nullptr);
+  endpoint.owner = std::exchange(prepared_legs_[to_underlying(slot)], nullptr);
   LegRecord& leg = *endpoint.owner;
   check_source(leg, virtual_endpoint, now, legs_.get_recorder());
-  leg.route.remote = virtual_endpoint;
+  endpoint.remote = leg.route.endpoints.remote = virtual_endpoint;
   if (ssrc) check_ssrc(slot, *ssrc, now);
   legs_.start_leg(leg, now);
 }
@@ -89,25 +90,24 @@ inline void BorderTraffic::parse_frame(Bytes frame, TimePoint now, const std::fu
   const bool is_rtcp = udp->destination.port % 2 != 0;
   Datagram& datagram = datagrams_.emplace_back();
   datagram.endpoint = &endpoints_[to_underlying(*slot)];
+  prefetch_line(datagram.endpoint);
   datagram.source = {udp->source.address, static_cast<std::uint16_t>(udp->source.port - is_rtcp)};
   datagram.packet = {udp->payload, is_rtcp, ipv4->header.identification, now};
 }
 
-inline LegRecord* BorderTraffic::find_leg(const Datagram& datagram) const {
-  const auto [owner, prepared_leg] = *datagram.endpoint;
-  if (owner != nullptr && owner->route.remote == datagram.source) [[likely]] {
-    return owner;
-  }
+LegRecord* BorderTraffic::find_other_leg(const Datagram& datagram) const {
   for (const auto& [endpoint, leg] : replaced_legs_) {
-    if (endpoint == datagram.endpoint && leg->route.remote == datagram.source) return leg;
+    if (endpoint == datagram.endpoint && leg->route.endpoints.remote == datagram.source) return leg;
   }
-  return prepared_leg != nullptr ? prepared_leg : owner;
+  LegRecord* const prepared_leg = prepared_legs_[datagram.endpoint - endpoints_.data()];
+  return prepared_leg != nullptr ? prepared_leg : datagram.endpoint->owner;
 }
 
 inline void BorderTraffic::check_datagram(const Datagram& datagram) {
   const TimePoint now = datagram.packet.arrival_time;
   EvidenceRecorder& recorder = legs_.get_recorder();
-  LegRecord* leg = find_leg(datagram);
+  const bool is_for_owner = datagram.endpoint->owner != nullptr && datagram.endpoint->remote == datagram.source;
+  LegRecord* leg = is_for_owner ? datagram.endpoint->owner : find_other_leg(datagram);
   if (leg == nullptr) [[unlikely]] {
     return recorder.record_anomaly({Anomaly::unused_endpoint, kNoStream, now, 0, encode_endpoint(datagram.source)});
   }
@@ -119,19 +119,15 @@ inline void BorderTraffic::check_datagram(const Datagram& datagram) {
                                     header.ssrc, header.sequence_number});
   }
   epoch = datagram.packet.epoch;
-  if (check_source(*leg, datagram.source, now, recorder)) legs_.check_packet(*leg, datagram.packet);
+  if (is_for_owner || check_source(*leg, datagram.source, now, recorder)) legs_.check_packet(*leg, datagram.packet);
 }
 
 void BorderTraffic::receive_frames(std::span<const MutableBytes> frames, TimePoint now,
                                    const std::function<void(Bytes)>& handle_request) {
   datagrams_.clear();
   for (const Bytes frame : frames) parse_frame(frame, now, handle_request);
-  for (const Datagram& datagram : datagrams_) prefetch_line(datagram.endpoint);
   const auto prefetch_leg = [](const Datagram& datagram) {
-    if (const LegRecord* leg = datagram.endpoint->owner) {
-      LegTable::prefetch_checker(*leg);
-      prefetch_line(&leg->route);
-    }
+    if (const LegRecord* leg = datagram.endpoint->owner) LegTable::prefetch_checker(*leg);
   };
   process_with_prefetch(std::span(datagrams_), prefetch_leg,
                         [this](const Datagram& datagram) { check_datagram(datagram); });

@@ -41,7 +41,8 @@ class BorderTraffic {
  private:
   struct EndpointState {
     LegRecord* owner = nullptr;
-    LegRecord* prepared_leg = nullptr;
+    // That of `owner`, whose route is in another cache line than its checker.
+    Endpoint remote;
   };
 
   struct Datagram {
@@ -52,12 +53,15 @@ class BorderTraffic {
   };
 
   void parse_frame(Bytes frame, TimePoint now, const std::function<void(Bytes)>& handle_request);
-  LegRecord* find_leg(const Datagram& datagram) const;
+  // For a datagram whose source is not that of its endpoint's owner.
+  LegRecord* find_other_leg(const Datagram& datagram) const;
   void check_datagram(const Datagram& datagram);
 
   VirtualEndpointSpace local_endpoints_;
   LegTable legs_;
+  // Both by slot.
   std::vector<EndpointState> endpoints_;
+  std::vector<LegRecord*> prepared_legs_;
   std::vector<std::pair<const EndpointState*, LegRecord*>> replaced_legs_;
   std::vector<Datagram> datagrams_;
   // The highest epoch in a received IPv4 Identification, by the third byte of the source address, which each group has

@@ -9,7 +9,8 @@ EngineTraffic::EngineTraffic(std::uint32_t engine_index, std::uint64_t seed, Rec
   auto allocate_tunneled = [allocate = std::move(allocate_packet)](const LegRoute& route, bool is_rtcp,
                                                                    std::size_t size) {
     const packet::TunnelType type = is_rtcp ? packet::TunnelType::rtcp : packet::TunnelType::rtp;
-    return allocate({type, route.leg_index, route.group, Epoch{}, route.slot, route.pin_token}, size);
+    const auto& [pin_token, slot, group, leg_index] = route.tunnel;
+    return allocate({type, leg_index, group, Epoch{}, slot, pin_token}, size);
   };
   legs_ = std::make_unique<LegTable>(engine_index, seed, store, std::move(allocate_tunneled));
 }
@@ -22,7 +23,7 @@ LoadSession EngineTraffic::open_session(const CallProfile& profile, GroupId grou
   for (const LegSlot slot : slots) {
     const std::uint8_t leg_index = session.leg_count++;
     LegRecord& leg = legs_->create_leg(profile, make_stream_id(profile.call, leg_index, Direction::to_border),
-                                       {.pin_token = pin_token, .slot = slot, .group = group, .leg_index = leg_index});
+                                       {.tunnel = {pin_token, slot, group, leg_index}});
     legs_->start_leg(leg, now);
     session.legs.at(leg_index) = &leg;
   }

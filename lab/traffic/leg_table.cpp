@@ -33,7 +33,7 @@ void LegTable::release_leg(LegRecord& leg) {
 }
 
 bool LegTable::refill_due_legs(TimePoint now) {
-  due_index_ = prefetched_count_ = 0;
+  due_index_ = 0;
   if (started_legs_.empty()) {
     const TimePoint due_time = wheel_.pop_due_items(now, due_legs_);
     if (now - due_time >= StallRecord::kMinDuration) recorder_.record_stall({due_time, now});
@@ -44,13 +44,10 @@ bool LegTable::refill_due_legs(TimePoint now) {
   return !due_legs_.empty();
 }
 
+// Reaches each leg twice, as process_with_prefetch does.
 void LegTable::prefetch_senders() {
   const std::size_t end_index = std::min(due_index_ + 2 * kPrefetchBurstSize, due_legs_.size());
-  for (const LegRecord* leg : std::span(due_legs_).first(end_index).subspan(prefetched_count_)) {
-    prefetch_bytes(&leg->route, sizeof(LegRoute));
-    prefetch_line(&leg->sender);
-  }
-  prefetched_count_ = end_index;
+  for (const LegRecord* leg : std::span(due_legs_).first(end_index).subspan(due_index_)) prefetch_line(&leg->route);
 }
 
 TimePoint LegTable::send_due_packets(TimePoint now) {

@@ -13,8 +13,8 @@ struct LegRecord {
   static constexpr RecordType kType = RecordType::leg;
 
   alignas(64) StreamChecker checker;
-  LegRoute route;
-  alignas(64) StreamSender sender;
+  alignas(64) LegRoute route;
+  StreamSender sender;
   TimePoint start_time = kNever;
   TimePoint end_time = kNever;
   bool is_scheduled = false;
@@ -57,7 +57,6 @@ class LegTable {
   std::vector<LegRecord*> started_legs_;
   std::vector<LegRecord*> due_legs_;
   std::size_t due_index_ = 0;
-  std::size_t prefetched_count_ = 0;
 };
 
 }  // namespace pomona::lab

@@ -119,7 +119,7 @@ inline void StreamChecker::check_timestamp(const packet::RtpHeader& header, cons
   }
   ++recorder.get_sample(now).latency_counts[get_latency_bucket(now - tag.send_time)];
   check_header(rtp.header, now, recorder);
-  // A named Reception would be written by field and copied as a vector, which stalls store forwarding.
+  // A Reception that is copied would be written by field and read as a vector, which stalls store forwarding.
   const auto make_reception = [&] { return Reception{now, tag.send_time, tag.packet_index, tag.sender, packet.epoch}; };
   if (is_at_border() && last_.has_arrived()) check_timestamp(rtp.header, make_reception(), profile, recorder);
   const Duration max_interval = std::chrono::microseconds(interval_us_) + GapRecord::kMinDelay;
@@ -129,7 +129,11 @@ inline void StreamChecker::check_timestamp(const packet::RtpHeader& header, cons
                              now - last_.arrival_time < max_interval &&
                              (rtp.header.timestamp - timestamp_) * 1ms < max_interval * format_.ticks_per_ms;
   if (is_continuous || check_discontinuity(make_reception(), rtp.header.timestamp, profile, recorder)) [[likely]] {
-    last_ = make_reception();
+    last_.arrival_time = now;
+    last_.send_time = tag.send_time;
+    last_.packet_index = tag.packet_index;
+    last_.sender = tag.sender;
+    last_.epoch = packet.epoch;
     timestamp_ = rtp.header.timestamp;
     sequence_step_ = 0;
   }

@@ -10,14 +10,20 @@
 
 namespace pomona::lab {
 
-// Where a leg's packets go. A border sets the endpoints, and an engine the rest.
-struct LegRoute {
-  Endpoint local;
-  Endpoint remote;
-  PinToken pin_token{};
-  LegSlot slot{};
-  GroupId group{};
-  std::uint8_t leg_index = 0;
+// Where a leg's packets go. It is small enough to share a cache line with all that a StreamSender usually reads.
+union LegRoute {
+  // At a border.
+  struct {
+    Endpoint local;
+    Endpoint remote;
+  } endpoints{};
+  // At an engine.
+  struct {
+    PinToken pin_token;
+    LegSlot slot;
+    GroupId group;
+    std::uint8_t leg_index;
+  } tunnel;
 };
 
 // What the senders of one thread share.

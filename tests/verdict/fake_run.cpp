@@ -33,7 +33,7 @@ FakeRun::Engine::Engine(FakeRun& run, std::uint32_t index)
 
 FakeRun::FakeRun()
     : border_(kBorderEndpoints, 1, border_store_, [this](const LegRoute& route, bool is_rtcp, std::size_t size) {
-        FakeCall& call = calls_[to_underlying(*kVirtualEndpoints.find_slot(route.remote))];
+        FakeCall& call = calls_[to_underlying(*kVirtualEndpoints.find_slot(route.endpoints.remote))];
         return allocate_packet(call, false, is_rtcp, call.engine_index, size);
       }) {
   plan.scenario.traffic.calls = 1;
