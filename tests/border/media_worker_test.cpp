@@ -36,8 +36,12 @@ class MediaWorkerTest : public testing::Test {
   port::MemoryPort port{kBorderMac};
   std::vector<GroupPlan> groups{{.virtual_endpoints = kVirtualEndpoints}};
   ArpCache arp_cache{groups};
-  MediaWorker worker{
-      {{.mac_address = kBorderMac, .media_address = kBorderAddress}, 0, 2}, port.get_queue(0), arp_cache, store, 1};
+  MediaWorker worker{{{.mac_address = kBorderMac, .media_address = kBorderAddress}, 0, 2},
+                     port.get_queue(0),
+                     arp_cache,
+                     store,
+                     1,
+                     nullptr};
 };
 
 TEST_F(MediaWorkerTest, ResolvesVirtualAddressesAndAnswersForItsOwn) {

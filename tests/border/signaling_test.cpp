@@ -103,7 +103,9 @@ class Signaling : public testing::Test {
   void run_calls(const std::function<void()>& inject_fault = [] {}) {
     net::EventLoop loop;
     RecordStore store;
-    CallScheduler scheduler(loop, plan, plan.borders[0], store, [](const LegCommand&) {});
+    NgSocket ng_socket({});
+    NgClient ng_client(loop, ng_socket, {});
+    CallScheduler scheduler(loop, plan, plan.borders[0], store, ng_client, [](const LegCommand&) {});
     scheduler.establish_calls();
     ASSERT_TRUE(test::run_until(loop, [&] { return scheduler.get_progress().is_established; }));
     {
