@@ -146,7 +146,7 @@ bool run_benchmark(const Options& options) {
   if (options.forwards_in_kernel)
     port_config.forwarded_group = {kGroup, config.endpoint_space, config.get_virtual_mac()};
   const auto port = get_value_or_throw(port::open_port(port_config));
-  const auto feeder = lab::open_veth_feeder("nic", 1);
+  const auto feeder = lab::open_veth_feeder("nic", 1, config.endpoint_space, /*timing_interval=*/1);
   port::Queue& queue = feeder->get_queue(0);
 
   std::vector<std::uint32_t> slots(config.endpoint_space.get_slot_count());

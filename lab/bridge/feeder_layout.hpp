@@ -25,10 +25,12 @@ struct FeederBatch : port::FrameBatch<kFeederBatchSize> {
   uint32_t returned_count;
   // For each returned frame, the `ring_frame_count` at its arrival. Those frames of the ring precede it.
   uint32_t preceding_ring_counts[kFeederBatchSize];
+  // The next three are valid only if this is set.
+  bool is_timed;
   // When a program last ran, and whether it fed a frame.
   uint64_t run_time_ns;
   bool has_fed_frame;
-  // The total time for which the relay's interface has been polled.
+  // The time for which the relay's interface has been polled for this batch.
   uint64_t poll_time_ns;
   uint64_t owner;
   // Of all frames that have entered the queue's ring.

@@ -17,6 +17,7 @@ namespace pomona::lab {
 namespace {
 
 constexpr Duration kMaxSleep = 100ms;
+constexpr std::uint32_t kTimingInterval = 8;
 
 // The thread that carries the frames of one queue, in both directions.
 class QueueLink {
@@ -63,7 +64,11 @@ class QueueLink {
     while (!stop_token.stop_requested()) {
       const TimePoint start_time = Clock::now();
       std::size_t frame_count = 0;
-      while (const std::size_t count = feed_frames()) frame_count += count;
+      while (const std::size_t count = feed_frames()) {
+        frame_count += count;
+        // All threads of the lab have one real-time priority, so the relay's own would wait for a whole time slice.
+        if (Clock::now() > start_time + kBatchInterval) std::this_thread::yield();
+      }
       flush_frames();
       if (frame_count < 2 * kFeederBufferCount) {
         // Enables the wake-ups, and takes the frames that came without one.
@@ -87,7 +92,8 @@ class QueueLink {
 class RelayLink {
  public:
   RelayLink(const ClusterPlan& plan, const GroupPlan& group, const RelayPlan& relay)
-      : feeder_(open_veth_feeder(get_bridge_port_name(relay.mac_address), group.feeder_thread_count)),
+      : feeder_(open_veth_feeder(get_bridge_port_name(relay.mac_address), group.feeder_thread_count,
+                                 group.virtual_endpoints, kTimingInterval)),
         port_(get_value_or_throw(port::open_port({.name = relay.name,
                                                   .queue_count = group.feeder_thread_count,
                                                   .segment = group.segment.endpoint,

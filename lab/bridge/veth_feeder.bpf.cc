@@ -7,6 +7,10 @@ using namespace pomona::port;
 using namespace pomona::port::bpf;
 
 extern "C" {
+// The group's virtual IPs. The loader sets them.
+[[gnu::section(".rodata")]] const volatile uint32_t first_address = 0;
+[[gnu::section(".rodata")]] const volatile uint32_t address_count = 0;
+
 POMONA_MAPPED_ARRAY(batches, FeederBatch);
 POMONA_BPF_MAP(copies, BPF_MAP_TYPE_DEVMAP, bpf_devmap_val, 0);
 // The index of the batch that this CPU has queued last.
@@ -58,6 +62,22 @@ constexpr long kMinHeadroom = 32;
   }
 }
 
+// Keeps a leg's frames in order, and on the thread that fed them. The port at the virtual IP has the leg's steering
+// bucket. That is the source port, unless the relay passes the frame on to its successor.
+[[gnu::always_inline]] uint32_t select_queue(const uint8_t* bytes) {
+  if (bytes[12] != 8 || bytes[13] != 0 || bytes[23] != 17) return 0;
+  const uint32_t destination = __builtin_bswap32(*reinterpret_cast<const uint32_t*>(bytes + 30));
+  const uint32_t ports = __builtin_bswap32(*reinterpret_cast<const uint32_t*>(bytes + 34));
+  const uint16_t port = destination - first_address < address_count ? ports : ports >> 16;
+  return port / 2U % kBucketCount % queue_count;
+}
+
+[[gnu::always_inline]] void record_poll(FeederBatch& batch) {
+  const uint64_t now_ns = read_clock_ns();
+  if (now_ns - batch.run_time_ns >= kMinPollDurationNs) batch.poll_time_ns += now_ns - batch.run_time_ns;
+  batch.run_time_ns = now_ns;
+}
+
 // Returns the batch that this CPU is feeding, or nullptr.
 [[gnu::always_inline]] FeederBatch* lock_polled_batch(uint64_t cpu) {
   const auto* const index = find_element<uint32_t>(&polled_batch, 0);
@@ -90,13 +110,11 @@ extern "C" [[gnu::section("xdp/devmap")]] int fill_frame(xdp_md* context) {
   return is_used && feed_next_frame(context, *batch) ? XDP_PASS : XDP_DROP;
 }
 
-// Runs on the feeder's end of the veth. The UDP source port of a leg's frames has the leg's steering bucket, so they
-// stay in order, and on the thread that fed them.
+// Runs on the feeder's end of the veth.
 extern "C" [[gnu::section("xdp")]] int collect_frame(xdp_md* context) {
   const uint8_t* const bytes = get_frame(context);
-  if (bytes + 36 > get_frame_end(context)) return XDP_DROP;
-  const bool is_udp = bytes[12] == 8 && bytes[13] == 0 && bytes[23] == 17;
-  const uint32_t queue_index = is_udp ? (bytes[34] << 8 | bytes[35]) / 2U % kBucketCount % queue_count : 0;
+  if (bytes + 38 > get_frame_end(context)) return XDP_DROP;
+  const uint32_t queue_index = select_queue(bytes);
   const uint64_t cpu = get_cpu();
   FeederBatch* const batch = lock_polled_batch(cpu);
   if (batch == nullptr || batch->index != queue_index || !return_in_batch(context, *batch)) {
@@ -104,9 +122,7 @@ extern "C" [[gnu::section("xdp")]] int collect_frame(xdp_md* context) {
   }
   if (batch == nullptr) return XDP_DROP;
 
-  const uint64_t now_ns = read_clock_ns();
-  if (now_ns - batch->run_time_ns >= kMinPollDurationNs) batch->poll_time_ns += now_ns - batch->run_time_ns;
-  batch->run_time_ns = now_ns;
+  if (batch->is_timed) record_poll(*batch);
   const bool has_fed_frame = call_helper<BPF_FUNC_xdp_adjust_head>(context, -kMinHeadroom) == 0 &&
                              call_helper<BPF_FUNC_xdp_adjust_head>(context, kMinHeadroom) == 0 &&
                              feed_next_frame(context, *batch);

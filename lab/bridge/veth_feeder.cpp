@@ -3,6 +3,8 @@
 #include <bpf/bpf.h>
 #include <veth_feeder.skel.h>
 
+#include <random>
+
 #include "port/bpf_objects.hpp"
 #include "port/interface.hpp"
 #include "port/multi_queue_port.hpp"
@@ -17,8 +19,10 @@ constexpr std::size_t kRingSize = 2 << 20;
 
 class FeederQueue final : public port::Queue {
  public:
-  FeederQueue(std::uint8_t index, port::Descriptor tap_queue)
-      : index_(index), queue_(port::create_ring_map(kRingSize), std::move(tap_queue)) {}
+  FeederQueue(std::uint8_t index, port::Descriptor tap_queue, std::uint32_t timing_interval)
+      : index_(index),
+        timing_interval_(timing_interval),
+        queue_(port::create_ring_map(kRingSize), std::move(tap_queue)) {}
 
   void set_batch(FeederBatch& batch) {
     batch_ = &batch;
@@ -60,9 +64,11 @@ class FeederQueue final : public port::Queue {
     if (batch_->frame_count == 0) return;
     batch_->next_index = batch_->returned_count = returned_index_ = 0;
     batch_->needs_wake = false;
+    batch_->is_timed = random_generator_() % timing_interval_ == 0;
+    batch_->poll_time_ns = 0;
     while (batch_->next_index < batch_->frame_count && feed_frames()) {
     }
-    poll_time_ns_ = batch_->poll_time_ns;
+    poll_time_ns_ += batch_->poll_time_ns * timing_interval_;
     discard_frames();
   }
 
@@ -91,12 +97,14 @@ class FeederQueue final : public port::Queue {
          value == kLockedByProgram || !owner.compare_exchange_weak(value, kOwnedByThread);) {
       value = owner;
     }
-    if (std::exchange(batch_->has_fed_frame, false))
+    if (std::exchange(batch_->has_fed_frame, false) && batch_->is_timed)
       batch_->poll_time_ns += port::to_kernel_time(Clock::now()) - batch_->run_time_ns;
     return batch_->next_index > first_index;
   }
 
   std::uint8_t index_;
+  std::uint32_t timing_interval_;
+  std::minstd_rand random_generator_{std::random_device{}()};
   port::XdpQueue queue_;
   FeederBatch* batch_ = nullptr;
   std::vector<MutableBytes> returned_frames_;
@@ -110,11 +118,16 @@ class FeederQueue final : public port::Queue {
 
 class Feeder final : public port::MultiQueuePort<FeederQueue, VethFeeder> {
  public:
-  Feeder(const port::Interface& interface, std::size_t queue_count) : MultiQueuePort(interface.mac_address) {
+  Feeder(const port::Interface& interface, std::size_t queue_count, const VirtualEndpointSpace& endpoint_space,
+         std::uint32_t timing_interval)
+      : MultiQueuePort(interface.mac_address) {
     port::TapDevice tap = port::create_tap_device(queue_count);
-    for (port::Descriptor& tap_queue : tap.queues) queues.emplace_back(queues.size(), std::move(tap_queue));
+    for (port::Descriptor& tap_queue : tap.queues)
+      queues.emplace_back(queues.size(), std::move(tap_queue), timing_interval);
     check_system_call(programs_ ? 0 : -1, "open the feeder's programs");
     programs_->rodata->queue_count = queue_count;
+    programs_->rodata->first_address = to_underlying(endpoint_space.first_address);
+    programs_->rodata->address_count = endpoint_space.address_count;
     bpf_map__set_max_entries(programs_->maps.batches, queue_count);
     bpf_map__set_max_entries(programs_->maps.copies, kFeederBufferCount + 1);
     port::load_with_rings(programs_->skeleton, programs_->maps.rings, *this);
@@ -146,8 +159,10 @@ class Feeder final : public port::MultiQueuePort<FeederQueue, VethFeeder> {
 
 }  // namespace
 
-std::unique_ptr<VethFeeder> open_veth_feeder(const std::string& interface_name, std::size_t queue_count) {
-  return std::make_unique<Feeder>(port::find_interface(interface_name), queue_count);
+std::unique_ptr<VethFeeder> open_veth_feeder(const std::string& interface_name, std::size_t queue_count,
+                                             const VirtualEndpointSpace& endpoint_space,
+                                             std::uint32_t timing_interval) {
+  return std::make_unique<Feeder>(port::find_interface(interface_name), queue_count, endpoint_space, timing_interval);
 }
 
 }  // namespace pomona::lab

@@ -3,6 +3,7 @@
 // so no frame is lost on the way. See journal/kernel-forwarding.md.
 #pragma once
 
+#include "common/virtual_endpoint_space.hpp"
 #include "lab/bridge/feeder_layout.hpp"
 #include "port/port.hpp"
 
@@ -20,7 +21,8 @@ class VethFeeder : public port::Port {
 };
 
 // `interface_name` is the peer of the relay's interface. Both need a queue per CPU, and the relay needs native XDP.
-// Throws std::runtime_error.
-std::unique_ptr<VethFeeder> open_veth_feeder(const std::string& interface_name, std::size_t queue_count);
+// One batch in `timing_interval` is timed, which costs a clock reading per frame. Throws std::runtime_error.
+std::unique_ptr<VethFeeder> open_veth_feeder(const std::string& interface_name, std::size_t queue_count,
+                                             const VirtualEndpointSpace& endpoint_space, std::uint32_t timing_interval);
 
 }  // namespace pomona::lab

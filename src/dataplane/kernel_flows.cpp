@@ -127,8 +127,7 @@ void KernelFlows::update_switchover(bool is_handing_over, TimePoint stall_time) 
 }
 
 void KernelFlows::prefetch_leg(const Leg& leg) const {
-  prefetch_line(&leg.inbound);
-  prefetch_line(&leg.held_frames);
+  prefetch_bytes(&leg, sizeof(Leg));
   prefetch_bytes(&entries_[to_underlying(*leg.slot)], sizeof(port::KernelLeg));
 }
 
