@@ -63,6 +63,15 @@ void KernelFlows::stop_forwarding() {
   store_if_changed(state_.successor_end_time_ns, 0);
 }
 
+void KernelFlows::pass_frames_on(const MacAddress& successor) {
+  store_if_changed(state_.successor_mac, port::to_kernel_mac(successor));
+  store_if_changed(state_.successor_end_time_ns, port::to_kernel_time(get_stall_time()));
+}
+
+TimePoint KernelFlows::get_stall_time() const {
+  return std::chrono::floor<PermissionStep>(context_.now + kMaxStallDelay);
+}
+
 void KernelFlows::refresh_due_legs() {
   standby_sweep_.visit_due_legs(table_, context_.now, [](Leg& /*leg*/) {});
 }
@@ -84,8 +93,7 @@ void KernelFlows::finish_poll(const PollResult& result) {
   store_if_changed(state_.poll_time_ns, port::to_kernel_time(context_.shared.read_clock()));
   store_if_changed(state_.waiting_frame_count, result.waiting_frame_count);
 
-  const TimePoint stall_time = std::chrono::floor<PermissionStep>(context_.now + kMaxStallDelay);
-  update_switchover(result.is_handing_over, stall_time);
+  update_switchover(result.is_handing_over);
   if (!result.has_begun_epoch || context_.shared.permission.is_superseded(context_.role.epoch))
     return store_if_changed(state_.permission, 0);
   const std::uint32_t epoch = to_underlying(context_.role.epoch);
@@ -95,7 +103,7 @@ void KernelFlows::finish_poll(const PollResult& result) {
   store_if_changed(state_.activation_time_ns, port::to_kernel_time(context_.activation_time));
   store_if_changed(state_.takeover_time_ms, context_.stream_context.predecessor_end_time.count());
   store_if_changed(state_.source_mac, port::to_kernel_mac(context_.get_fenced_source_mac()));
-  store_if_changed(state_.permission, port::pack_lease(epoch, port::to_kernel_time(stall_time)));
+  store_if_changed(state_.permission, port::pack_lease(epoch, port::to_kernel_time(get_stall_time())));
 }
 
 void KernelFlows::release_frames(const PollResult& result) {
@@ -116,9 +124,12 @@ void KernelFlows::release_frames(const PollResult& result) {
   }
 }
 
-void KernelFlows::update_switchover(bool is_handing_over, TimePoint stall_time) {
-  if (is_handing_over) store_if_changed(state_.successor_mac, port::to_kernel_mac(*context_.role.successor));
-  store_if_changed(state_.successor_end_time_ns, is_handing_over ? port::to_kernel_time(stall_time) : 0);
+void KernelFlows::update_switchover(bool is_handing_over) {
+  if (is_handing_over) {
+    pass_frames_on(*context_.role.successor);
+  } else {
+    store_if_changed(state_.successor_end_time_ns, 0);
+  }
   static_assert(kMaxPeerCount == port::kKernelPeerCount);
   for (std::size_t index = 0; index < kMaxPeerCount; ++index) {
     store_if_changed(state_.predecessor_macs[index],

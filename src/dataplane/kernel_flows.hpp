@@ -23,6 +23,8 @@ class KernelFlows final : LegLender {
 
   // Takes effect at once, and lasts until a finish_poll() in an epoch that the worker has begun to forward in.
   void stop_forwarding();
+  // Makes the kernel forward frames to `successor`. It lasts until a finish_poll() without `is_handing_over`.
+  void pass_frames_on(const MacAddress& successor);
   // Keeps a standby's streams ready for a takeover. The active's own sweeps renew its legs.
   void refresh_due_legs();
 
@@ -63,7 +65,8 @@ class KernelFlows final : LegLender {
   bool add_pending_frame(LegSlot slot) override;
   void wait_for_kernel_transmission(const port::KernelLeg& entry);
   void lend_legs(std::vector<LegSlot>& slots);
-  void update_switchover(bool is_handing_over, TimePoint stall_time);
+  void update_switchover(bool is_handing_over);
+  TimePoint get_stall_time() const;
   void import_leg(Leg& leg, const port::KernelLeg& entry);
   void export_stream(Leg& leg, port::KernelLeg& entry);
 

@@ -133,6 +133,8 @@ void Worker::apply_command(const SetRole& command) {
   if (command.is_active != context_.role.is_active || command.epoch != context_.role.epoch) {
     if (kernel_flows_) kernel_flows_->stop_forwarding();
     if (context_.role.is_active && command.successor && command.epoch == context_.role.epoch) {
+      // The report takes longer than this worker's queue can hold the kernel's frames.
+      if (kernel_flows_) kernel_flows_->pass_frames_on(*command.successor);
       positions_.report_final_positions();
     }
     transmitter_.drop_held_frames();
