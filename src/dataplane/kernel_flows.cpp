@@ -117,7 +117,7 @@ void KernelFlows::release_frames(const PollResult& result) {
          checkpoints_.front().appended_count + result.waiting_frame_count <= result.appended_frame_count) {
     forwarder_.release_frames(context_.worker_index, checkpoints_.front().received_count);
     for (; released_direct_count_ < checkpoints_.front().direct_count; ++released_direct_count_) {
-      port::release_pending_frame(entries_[to_underlying(direct_slots_.front())], port::Direction::to_remote);
+      port::release_pending_frame(get_entry(direct_slots_.front()), port::Direction::to_remote);
       direct_slots_.pop_front();
     }
     checkpoints_.pop_front();
@@ -139,15 +139,15 @@ void KernelFlows::update_switchover(bool is_handing_over) {
 
 void KernelFlows::prefetch_leg(const Leg& leg) const {
   prefetch_bytes(&leg, sizeof(Leg));
-  prefetch_bytes(&entries_[to_underlying(*leg.slot)], sizeof(port::KernelLeg));
+  prefetch_bytes(&get_entry(*leg.slot), sizeof(port::KernelLeg));
 }
 
 bool KernelFlows::has_overtaken_frames(const Leg& leg, port::Direction direction) const {
-  return port::has_overtaken_frames(std::atomic_ref(entries_[to_underlying(*leg.slot)].ownership), direction);
+  return port::has_overtaken_frames(std::atomic_ref(get_entry(*leg.slot).ownership), direction);
 }
 
 bool KernelFlows::add_pending_frame(LegSlot slot) {
-  const std::atomic_ref ownership(entries_[to_underlying(slot)].ownership);
+  const std::atomic_ref ownership(get_entry(slot).ownership);
   if (port::get_pending_count(ownership, port::Direction::to_remote) >= port::kMaxPendingCount) return false;
   ownership += port::get_frame_unit(port::Direction::to_remote);
   return true;
@@ -155,7 +155,7 @@ bool KernelFlows::add_pending_frame(LegSlot slot) {
 
 void KernelFlows::reclaim_leg_for_poll(Leg& leg) {
   reclaim_leg(leg);
-  wait_for_kernel_transmission(entries_[to_underlying(*leg.slot)]);
+  wait_for_kernel_transmission(get_entry(*leg.slot));
   (leg.held_frames.is_empty() ? reclaimed_slots_ : holding_slots_).push_back(*leg.slot);
 }
 
@@ -179,7 +179,7 @@ void KernelFlows::lend_legs(std::vector<LegSlot>& slots) {
 
 void KernelFlows::reclaim_leg(Leg& leg) {
   leg.is_reclaimed = true;
-  port::KernelLeg& entry = entries_[to_underlying(*leg.slot)];
+  port::KernelLeg& entry = get_entry(*leg.slot);
   const std::atomic_ref ownership(entry.ownership);
   if ((ownership.fetch_and(~port::kKernelOwned) & port::kKernelOwned) == 0) return;
   // Another CPU is in the XDP program, which cannot sleep.
@@ -216,7 +216,7 @@ void KernelFlows::lend_leg(Leg& leg) {
   if (!leg.is_reclaimed) return;
   leg.is_reclaimed = false;
   const InboundFlow& inbound = leg.inbound;
-  port::KernelLeg& entry = entries_[to_underlying(*leg.slot)];
+  port::KernelLeg& entry = get_entry(*leg.slot);
   // The kernel classifies frames by these two, whoever owns the leg.
   entry.remote_address = to_underlying(inbound.remote_address);
   entry.remote_port = inbound.remote_port;

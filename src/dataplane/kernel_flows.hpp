@@ -56,6 +56,7 @@ class KernelFlows final : LegLender {
     std::uint64_t appended_count;
   };
 
+  port::KernelLeg& get_entry(LegSlot slot) const { return entries_[port::get_leg_index(to_underlying(slot))]; }
   void release_frames(const PollResult& result);
   void reclaim_leg(Leg& leg) override;
   void reclaim_leg_for_poll(Leg& leg) override;

@@ -88,6 +88,17 @@ struct alignas(128) KernelLeg {
 };
 static_assert(sizeof(KernelLeg) == 128);
 
+// BPF arrays have small pages, so each page has legs of one steering bucket. The two legs of a call then mostly share
+// a page, and a worker's sweep touches no page of another worker.
+inline constexpr uint32_t kLegsPerPage = 4096 / sizeof(KernelLeg);
+// The size of the table of legs is a multiple of this.
+inline constexpr uint32_t kLegsPerTile = kLegsPerPage * kBucketCount;
+
+// Returns the index of the leg in `slot`. That of kNoSlot is beyond every table.
+constexpr uint32_t get_leg_index(uint32_t slot) {
+  return slot / kLegsPerTile * kLegsPerTile + slot % kBucketCount * kLegsPerPage + slot / kBucketCount % kLegsPerPage;
+}
+
 struct KernelEngine {
   // Until then, the worker holds the engine's RTP for a re-pin.
   uint64_t hold_end_time_ns;
@@ -151,12 +162,12 @@ struct alignas(128) KernelWorker {
   bool is_cluster_host[UINT16_MAX + 1];
 };
 
-// Per CPU: the slots of the frames that wait in the kernel's bulk queue, whose legs have not been loaded.
-struct QueuedSlots {
+// Per CPU: the legs of the frames that wait in the kernel's bulk queue, until they have been loaded.
+struct QueuedLegs {
   // That queue holds 16 frames, and is emptied when a further one arrives.
   static constexpr uint32_t kCapacity = 17;
   uint32_t count;
-  uint32_t slots[kCapacity];
+  uint32_t indexes[kCapacity];
   // When the previous legs were loaded. That is within the poll in which their frames leave.
   uint64_t load_time_ns;
 };

@@ -16,7 +16,7 @@ class KernelForwarder {
  public:
   virtual ~KernelForwarder() = default;
 
-  // Indexed by slot.
+  // Indexed by get_leg_index().
   virtual std::span<KernelLeg> get_legs() = 0;
   virtual KernelWorker& get_worker(std::size_t queue_index) = 0;
   // These two are for the thread of the queue. The first returns how many frames with a pending count it has ever

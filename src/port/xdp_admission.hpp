@@ -18,7 +18,7 @@ inline FrameClass classify_frame(xdp_md* context, Config& config, const KernelWo
   if (address_index >= config.address_count || port_index >= config.port_count) {
     return worker.is_cluster_host[hash_address(source_address)] ? FrameClass::cluster : FrameClass::other;
   }
-  const auto* const leg = find_element<KernelLeg>(legs, (address_index * config.port_count + port_index) / 2);
+  const auto* const leg = find_leg(legs, (address_index * config.port_count + port_index) / 2);
   const bool is_signaled = leg != nullptr && source_address == leg->remote_address &&
                            swap_bytes(headers->udp.source) == leg->remote_port + port_index % 2;
   return is_signaled ? FrameClass::call : FrameClass::other;

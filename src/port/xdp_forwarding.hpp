@@ -147,6 +147,8 @@ inline uint32_t find_slot(xdp_md* context, Config& config) {
   }
 }
 
+inline KernelLeg* find_leg(void* legs, uint32_t slot) { return find_element<KernelLeg>(legs, get_leg_index(slot)); }
+
 // One frame of one leg, on its way through the program.
 struct Pass {
   xdp_md* context;
@@ -421,7 +423,7 @@ inline xdp_action forward_to_peer_leg(const Pass& pass, Config& config, const Me
   const uint64_t source_mac = get_source_mac(*headers, config);
   Pass peer = pass;
   peer.slot = leg.peer_slot;
-  peer.leg = find_element<KernelLeg>(pass.legs, peer.slot);
+  peer.leg = find_leg(pass.legs, peer.slot);
   peer.worker = find_element<KernelWorker>(pass.workers, leg.peer_worker_index);
   if (peer.leg == nullptr || peer.worker == nullptr) return XDP_PASS;
   const uint64_t ownership = load_ownership(*peer.leg);

@@ -240,7 +240,8 @@ class XdpPort final : public MultiQueuePort<XdpQueue>, KernelForwarder {
                     "PortConfig.local_addresses fits in first_addresses");
     const std::optional<ForwardedGroup>& group = config_.forwarded_group;
     if (group) constants.forwarding = make_forwarding_config(*group, interface_.mac_address);
-    bpf_map__set_max_entries(programs_->maps.legs, group ? group->endpoint_space.get_slot_count() : 1);
+    const std::uint32_t slot_count = group ? group->endpoint_space.get_slot_count() : 1;
+    bpf_map__set_max_entries(programs_->maps.legs, (slot_count + kLegsPerTile - 1) / kLegsPerTile * kLegsPerTile);
     create_large_map(programs_->maps.legs);
     bpf_map__set_max_entries(programs_->maps.workers, group ? queues.size() : 1);
     bpf_map__set_max_entries(programs_->maps.batches, queues.size());

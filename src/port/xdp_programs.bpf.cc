@@ -24,7 +24,7 @@ POMONA_MAPPED_ARRAY(workers, KernelWorker);
 POMONA_MAPPED_ARRAY(batches, TransmitBatch);
 POMONA_BPF_MAP(copies, BPF_MAP_TYPE_DEVMAP, bpf_devmap_val, 0);
 POMONA_BPF_MAP(bulk_queue, BPF_MAP_TYPE_DEVMAP, bpf_devmap_val, 0);
-POMONA_BPF_MAP(queued_slots, BPF_MAP_TYPE_PERCPU_ARRAY, QueuedSlots, 0);
+POMONA_BPF_MAP(queued_legs, BPF_MAP_TYPE_PERCPU_ARRAY, QueuedLegs, 0);
 POMONA_BPF_MAP(counters, BPF_MAP_TYPE_PERCPU_ARRAY, KernelCounters, 0);
 }
 
@@ -46,7 +46,7 @@ namespace {
                                           uint32_t slot = kNoSlot, Direction direction = {}) {
   void* const ring = find_element<void>(&rings, queue_index);
   auto* const worker = forwarding.address_count == 0 ? nullptr : find_element<KernelWorker>(&workers, queue_index);
-  auto* const leg = find_element<KernelLeg>(&legs, slot);
+  auto* const leg = find_leg(&legs, slot);
   FrameRecord* record = nullptr;
   if (leg == nullptr || get_pending_count(leg->ownership, direction) < kMaxPendingCount) {
     record = worker == nullptr ? copy_to_record(context, ring)
@@ -84,23 +84,23 @@ constexpr uint64_t kMaxTimedDurationNs = 5000;
 
 // Nearly every access of a leg misses the cache and the TLB, and BPF has no prefetch instruction. These loads are
 // independent of each other, so their misses overlap. See journal/kernel-bulk-forwarding.md.
-[[gnu::always_inline]] void load_queued_legs(const QueuedSlots& queued) {
+[[gnu::always_inline]] void load_queued_legs(const QueuedLegs& queued) {
   // Entries beyond the count repeat the previous bulk's, and hit the cache.
 #pragma unroll
-  for (const uint32_t slot : queued.slots) {
-    if (const auto* const leg = find_element<KernelLeg>(&legs, slot)) load_ownership(*leg);
+  for (const uint32_t index : queued.indexes) {
+    if (const auto* const leg = find_element<KernelLeg>(&legs, index)) load_ownership(*leg);
   }
 #pragma unroll
-  for (const uint32_t slot : queued.slots) {
-    const auto* const leg = find_element<KernelLeg>(&legs, slot);
-    if (leg == nullptr) continue;
-    if (const auto* const peer = find_element<KernelLeg>(&legs, leg->peer_slot)) load_ownership(*peer);
+  for (const uint32_t index : queued.indexes) {
+    const auto* const leg = find_element<KernelLeg>(&legs, index);
+    if (leg == nullptr || leg->peer_slot == kNoSlot) continue;
+    if (const auto* const peer = find_leg(&legs, leg->peer_slot)) load_ownership(*peer);
   }
 }
 
 // Returns the time for the current frame. For the first frame of a bulk, it also loads the legs of all.
 [[gnu::always_inline]] uint64_t begin_frame(const KernelWorker& worker) {
-  auto* const queued = forwards_in_bulk ? find_element<QueuedSlots>(&queued_slots, 0) : nullptr;
+  auto* const queued = forwards_in_bulk ? find_element<QueuedLegs>(&queued_legs, 0) : nullptr;
   if (queued == nullptr) return read_time_ns(forwarding, worker);
   if (queued->count > 0) {
     queued->count = 0;
@@ -116,7 +116,7 @@ constexpr uint64_t kMaxTimedDurationNs = 5000;
   const auto* const worker = find_element<KernelWorker>(&workers, queue_index);
   if (worker == nullptr) return XDP_DROP;
   FrameClass frame_class = classify_frame(context, forwarding, *worker, &legs);
-  const bool is_in_stream = find_element<KernelLeg>(&legs, slot) != nullptr && frame_class != FrameClass::other;
+  const bool is_in_stream = find_leg(&legs, slot) != nullptr && frame_class != FrameClass::other;
   if (is_in_stream) frame_class = FrameClass::call;
   copy_to_queue(context, queue_index, frame_class, is_in_stream ? slot : kNoSlot, direction);
   return XDP_DROP;
@@ -126,7 +126,7 @@ constexpr uint64_t kMaxTimedDurationNs = 5000;
 template <Direction Path>
 [[gnu::always_inline]] xdp_action forward_or_move(xdp_md* context, uint32_t queue_index) {
   const uint32_t slot = find_slot<Path>(context, forwarding);
-  auto* const leg = find_element<KernelLeg>(&legs, slot);
+  auto* const leg = find_leg(&legs, slot);
   auto* const worker = find_element<KernelWorker>(&workers, queue_index);
   auto* const cpu_counters = find_element<KernelCounters>(&counters, 0);
   if (worker == nullptr || cpu_counters == nullptr) return XDP_DROP;
@@ -149,7 +149,7 @@ template <Direction Path>
 template <Direction Path>
 [[gnu::always_inline]] xdp_action queue_or_move(xdp_md* context, uint32_t queue_index) {
   const uint32_t slot = find_slot<Path>(context, forwarding);
-  auto* const queued = find_element<QueuedSlots>(&queued_slots, 0);
+  auto* const queued = find_element<QueuedLegs>(&queued_legs, 0);
   // An interface may refuse a redirected frame of several buffers. Such a frame is too large to forward anyway.
   const uint64_t size = get_frame_end(context) - get_frame(context);
   if (slot == kNoSlot || queued == nullptr || get_frame_size(context) != size) {
@@ -157,8 +157,8 @@ template <Direction Path>
   }
   uint64_t index = queued->count;
   hide_from_optimizer(index);
-  if (index < QueuedSlots::kCapacity) {
-    queued->slots[index] = slot;
+  if (index < QueuedLegs::kCapacity) {
+    queued->indexes[index] = get_leg_index(slot);
     queued->count = index + 1;
   }
   return call_helper<BPF_FUNC_redirect_map, xdp_action>(&bulk_queue, 0UL, uint64_t{XDP_DROP});

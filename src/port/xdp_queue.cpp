@@ -70,9 +70,9 @@ int XdpQueue::store_record(void* queue, void* data, std::size_t /*size*/) {
   if (batch.get_frames().empty()) self.batch_arrival_time_ms_ = record->arrival_time_ms;
   std::memcpy(batch.append_frame(record->frame_size).data(), record + 1, record->frame_size);
   if (self.worker_ != nullptr) ++self.class_counts_[to_underlying(record->frame_class)];
-  if (record->slot < self.legs_.size()) {
+  if (const std::uint32_t index = get_leg_index(record->slot); index < self.legs_.size()) {
     self.pending_records_.push_back(*record);
-    __builtin_prefetch(&self.legs_[record->slot], 1);
+    __builtin_prefetch(&self.legs_[index], 1);
   }
   return batch.is_full() ? -1 : 0;
 }
@@ -80,7 +80,7 @@ int XdpQueue::store_record(void* queue, void* data, std::size_t /*size*/) {
 void XdpQueue::release_frames(std::uint64_t frame_count) {
   for (; released_count_ < frame_count; ++released_count_, pending_records_.pop_front()) {
     const FrameRecord& record = pending_records_.front();
-    release_pending_frame(legs_[record.slot], record.direction);
+    release_pending_frame(legs_[get_leg_index(record.slot)], record.direction);
   }
 }
 

@@ -42,7 +42,7 @@ class KernelRelay {
 
   // Makes `frame`, of the leg in `slot`, wait in its worker's queue. No queue is read until resume_workers().
   void queue_frame(const Frame& frame, LegSlot slot) {
-    const std::atomic_ref ownership(forwarder_.get_legs()[to_underlying(slot)].ownership);
+    const std::atomic_ref ownership(forwarder_.get_legs()[port::get_leg_index(to_underlying(slot))].ownership);
     const std::uint64_t initial_ownership = ownership & ~port::kKernelBusy;
     reads_queues_ = false;
     send_frames({frame});
@@ -623,7 +623,8 @@ TEST_P(KernelForwardingTest, KeepsALegWithTheWorkerWhileItsReleasedFramesWait) {
   relay.now += 100ms;
   relay.dataplane.poll_worker(0);
   for (const SetLeg& leg : {legs[0], legs[2]}) {
-    const port::KernelLeg& entry = relay.port.get_kernel_forwarder()->get_legs()[to_underlying(leg.slot)];
+    const port::KernelLeg& entry =
+        relay.port.get_kernel_forwarder()->get_legs()[port::get_leg_index(to_underlying(leg.slot))];
     EXPECT_EQ(entry.ownership & port::kKernelOwned, 0U) << "slot=" << to_underlying(leg.slot);
   }
 }
