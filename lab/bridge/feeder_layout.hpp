@@ -35,8 +35,6 @@ struct FeederBatch : port::FrameBatch<kFeederBatchSize> {
   uint64_t owner;
   // Of all frames that have entered the queue's ring.
   alignas(64) uint32_t ring_frame_count;
-  // Each wake-up costs the sender of a frame an interrupt.
-  bool needs_wake;
 };
 
 }  // namespace pomona::lab

@@ -56,7 +56,7 @@ constexpr long kMinHeadroom = 32;
   if (batch == nullptr) return;
   __sync_fetch_and_add(&batch->ring_frame_count, 1);
   if (FrameRecord* const record = copy_to_record(context, find_element<void>(&rings, queue_index))) {
-    call_helper<BPF_FUNC_ringbuf_submit>(record, batch->needs_wake ? 0 : uint64_t{BPF_RB_NO_WAKEUP});
+    call_helper<BPF_FUNC_ringbuf_submit>(record, uint64_t{BPF_RB_NO_WAKEUP});
   } else {
     __sync_fetch_and_add(&batch->ring_frame_count, -1);
   }

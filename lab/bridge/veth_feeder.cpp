@@ -63,7 +63,6 @@ class FeederQueue final : public port::Queue {
   void transmit_frames() override {
     if (batch_->frame_count == 0) return;
     batch_->next_index = batch_->returned_count = returned_index_ = 0;
-    batch_->needs_wake = false;
     batch_->is_timed = random_generator_() % timing_interval_ == 0;
     batch_->poll_time_ns = 0;
     while (batch_->next_index < batch_->frame_count && feed_frames()) {
@@ -73,10 +72,7 @@ class FeederQueue final : public port::Queue {
   }
 
   void discard_frames() override { batch_->frame_count = 0; }
-  void wait_for_frames(Duration timeout) override {
-    std::atomic_ref(batch_->needs_wake).store(true);
-    queue_.wait_for_frames(timeout);
-  }
+  void wait_for_frames(Duration timeout) override { queue_.wait_for_frames(timeout); }
   void wake() override { queue_.wake(); }
   int get_descriptor() const override { return queue_.get_descriptor(); }
 

@@ -13,7 +13,7 @@
 namespace pomona::lab {
 
 // After each transmit_frames(), empty the queue with receive_frames() before the next allocate_frame().
-// A queue's descriptor wakes a thread only between a wait_for_frames() and the next transmitted frame.
+// No frame wakes a thread, because each wake-up would cost its sender an interrupt.
 class VethFeeder : public port::Port {
  public:
   // Returns the total time for which the relay's interface has been polled: softirq dispatch, driver and XDP program.
