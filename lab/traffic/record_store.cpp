@@ -1,21 +1,12 @@
 #include "lab/traffic/record_store.hpp"
 
 #include <fcntl.h>
-#include <linux/mman.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <boost/align/align_up.hpp>
 #include <system_error>
-#include <utility>
 
 namespace pomona::lab {
-namespace {
-
-constexpr std::size_t kExtentSize = 2 << 20;
-static_assert(kExtentSize % kRecordChunkSize == 0);
-
-}  // namespace
 
 RecordStore::RecordStore(Retention retention) : retention_(retention) {}
 
@@ -27,42 +18,22 @@ RecordStore::RecordStore(const std::filesystem::path& path)
 }
 
 RecordStore::~RecordStore() {
-  for (char* extent : extents_) ::munmap(extent, kExtentSize);
+  for (void* chunk : chunks_) ::munmap(chunk, kRecordChunkSize);
   if (descriptor_ >= 0) ::close(descriptor_);
-}
-
-void RecordStore::map_extent() {
-  auto* const reservation =
-      static_cast<char*>(::mmap(nullptr, 2 * kExtentSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
-  if (reservation == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "cannot map records");
-  auto* const extent = static_cast<char*>(boost::alignment::align_up(static_cast<void*>(reservation), kExtentSize));
-  ::munmap(reservation, extent - reservation);
-  ::munmap(extent + kExtentSize, reservation + kExtentSize - extent);
-  const bool has_file = descriptor_ >= 0;
-  if (::mmap(extent, kExtentSize, PROT_READ | PROT_WRITE,
-             MAP_FIXED | (has_file ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS), descriptor_,
-             has_file ? size_ : 0) == MAP_FAILED) {
-    throw std::system_error(errno, std::generic_category(), "cannot map records");
-  }
-  extents_.push_back(extent);
 }
 
 RecordChunkHeader* RecordStore::allocate_chunk(RecordType type) {
   const std::scoped_lock lock(mutex_);
+  const bool has_file = descriptor_ >= 0;
+  const off_t offset = has_file ? chunks_.size() * kRecordChunkSize : 0;
   // Reserving the blocks turns a full file system into this error instead of a later SIGBUS.
-  if (const int error = descriptor_ >= 0 ? ::posix_fallocate(descriptor_, size_, kRecordChunkSize) : 0; error != 0) {
-    throw std::system_error(error, std::generic_category(), fmt::format("cannot extend the record file at {}", size_));
+  if (const int error = has_file ? ::posix_fallocate(descriptor_, offset, kRecordChunkSize) : 0; error != 0) {
+    throw std::system_error(error, std::generic_category(), fmt::format("cannot extend the record file at {}", offset));
   }
-  if (size_ % kExtentSize == 0) map_extent();
-  char* const chunk = extents_.back() + size_ % kExtentSize;
-  size_ += kRecordChunkSize;
-  ::madvise(chunk, kRecordChunkSize, MADV_POPULATE_WRITE);
-  // Each packet reads a leg, and on small pages the TLB misses cost more than the check. See journal/packet-cost.md.
-  if (type == RecordType::leg) {
-    char* const previous_extent = std::exchange(leg_extent_, extents_.back());
-    if (previous_extent != nullptr && previous_extent != leg_extent_)
-      ::madvise(previous_extent, kExtentSize, MADV_COLLAPSE);
-  }
+  void* chunk = ::mmap(nullptr, kRecordChunkSize, PROT_READ | PROT_WRITE,
+                       has_file ? MAP_SHARED | MAP_POPULATE : MAP_PRIVATE | MAP_ANONYMOUS, descriptor_, offset);
+  if (chunk == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "cannot map a record chunk");
+  chunks_.push_back(chunk);
   return new (chunk) RecordChunkHeader{.type = type};
 }
 
@@ -80,7 +51,7 @@ RecordChunkHeader* RecordWriter::take_chunk(RecordType type) {
 
 std::string RecordStore::copy_content() const {
   std::string content;
-  for (const char* extent : extents_) content.append(extent, std::min(kExtentSize, size_ - content.size()));
+  for (const void* chunk : chunks_) content.append(static_cast<const char*>(chunk), kRecordChunkSize);
   return content;
 }
 

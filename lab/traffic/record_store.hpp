@@ -46,17 +46,10 @@ class RecordStore {
   std::string copy_content() const;
 
  private:
-  // Maps the next extent, at an address that a huge page can have.
-  void map_extent();
-
   Retention retention_;
   int descriptor_ = -1;
   std::mutex mutex_;
-  // Each maps the size of a huge page, and the last one can reach beyond the end of the file.
-  std::vector<char*> extents_;
-  std::size_t size_ = 0;
-  // The extent of the latest chunk of legs.
-  char* leg_extent_ = nullptr;
+  std::vector<void*> chunks_;
 };
 
 class RecordWriter {
