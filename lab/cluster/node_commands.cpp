@@ -188,7 +188,7 @@ std::string format_relay_config(const ClusterPlan& plan, const RelayPlan& relay)
   const GroupPlan& group = plan.groups[relay.groups.front()];
   std::string text = fmt::format("group = {}\nid = {}\n{}", to_underlying(group.id), to_underlying(relay.id),
                                  format_voter_keys(plan, relay));
-  // The default polls if the host has a spare core, which a relay cannot tell when it shares one with other groups.
+  // By default, release 0.3.0 polls if the host has a spare core, even one that it shares with other groups.
   if (plan.groups.size() > 1 && plan.settings.hosts.size() == 1 && !plan.has_spare_cores())
     text += "control_busy_poll_us = 0\n";
   text += fmt::format("\n[listen]\nheartbeat = {:?}\nreplication = {:?}\nengines = {:?}\n",

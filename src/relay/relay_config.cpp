@@ -364,9 +364,9 @@ RelayConfig read_relay_config(const Table& root) {
   read_groups(root, config);
   read_sbc_limits(root, config.control.sbc_limits);
   read_ng(root.get_table("ng"), config);
-  // Polling must leave a core each to the workers, the heartbeat thread and the rest of the host.
-  const bool has_spare_core = count_cores() >= config.port.queue_count + 3;
-  config.control_busy_poll_duration = root.get_duration("control_busy_poll_us", has_spare_core ? 1ms : 0ms, {0us, 5ms});
+  // Off by default: it takes 0.9 cores on every relay, and saves little beside a sync. Turn it on with spare cores and
+  // disks that sync within 0.1 ms. See journal/setup-latency.md.
+  config.control_busy_poll_duration = root.get_duration("control_busy_poll_us", 0ms, {0us, 5ms});
   read_timers(root.get_table("timers"), config);
   read_calls(root.get_table("calls"), config.control);
   config.failover.port_quarantine = config.control.port_quarantine;
