@@ -144,8 +144,18 @@ class FlowTable {
 
   Leg* find_leg(LegSlot slot) const {
     Leg* const leg = peek_leg(slot);
-    if (lender_ != nullptr && leg != nullptr && !leg->is_reclaimed) lender_->reclaim_leg_for_poll(*leg);
+    if (leg != nullptr) reclaim_leg(*leg);
     return leg;
+  }
+
+  // The steps of find_leg(), between which a loop calls prefetch_kernel_copy(). The first is like peek_leg().
+  Leg* locate_leg(LegSlot slot) const {
+    Leg* const leg = peek_leg(slot);
+    if (lender_ != nullptr && leg != nullptr) prefetch_line(&leg->slot);
+    return leg;
+  }
+  void reclaim_leg(Leg& leg) const {
+    if (lender_ != nullptr && !leg.is_reclaimed) lender_->reclaim_leg_for_poll(leg);
   }
 
   // Does not reclaim the leg, so its stream position and statistics may be stale, and it must not be changed.

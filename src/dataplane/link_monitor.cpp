@@ -154,8 +154,10 @@ void LinkMonitor::publish_gateway_state() {
 }
 
 bool LinkMonitor::is_peer_mac(const MacAddress& mac) const {
-  return std::ranges::any_of(peers_,
-                             [&](const Peer& peer) { return neighbors_.get_neighbor(peer.next_hop).mac == mac; });
+  // GCC inlines this memcmp, but not that of the arrays' operator.
+  return std::ranges::any_of(peers_, [&](const Peer& peer) {
+    return std::memcmp(neighbors_.get_neighbor(peer.next_hop).mac.data(), mac.data(), sizeof(mac)) == 0;
+  });
 }
 
 void LinkMonitor::update_peers() {

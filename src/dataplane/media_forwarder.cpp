@@ -1,6 +1,6 @@
 #include "dataplane/media_forwarder.hpp"
 
-#include "common/prefetch.hpp"
+#include "dataplane/staged_loop.hpp"
 
 namespace pomona::dataplane {
 namespace {
@@ -27,23 +27,6 @@ bool is_oversized(Bytes media, const Leg& leg) {
 bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t payload_type) {
   return direction == port::Direction::to_remote ? leg.stream.is_event_type(payload_type)
                                                  : leg.remote_payload_types.get_class(payload_type).is_event;
-}
-
-// Passes `items` through three stages, in bursts. Each stage is one burst behind the previous one, whose prefetches
-// have then completed.
-template <typename Item>
-[[gnu::always_inline]] inline void process_in_stages(std::span<Item> items, auto find_leg, auto inspect_leg,
-                                                     auto forward_item) {
-  std::span<Item> found_items;
-  std::span<Item> inspected_items;
-  while (!items.empty() || !found_items.empty() || !inspected_items.empty()) {
-    const std::span<Item> next_items = items.first(std::min(items.size(), kPrefetchBurstSize));
-    items = items.subspan(next_items.size());
-    for (Item& item : next_items) find_leg(item);
-    for (Item& item : inspected_items) forward_item(item);
-    for (Item& item : found_items) inspect_leg(item);
-    inspected_items = std::exchange(found_items, next_items);
-  }
 }
 
 }  // namespace
@@ -117,10 +100,10 @@ void MediaForwarder::send_to_peer_leg(const MediaFrame& frame) {
     PeerPacket& packet = peer_packets_[peer_packet_count_++];
     packet.received = &frame;
     packet.slot = flow.target_slot;
-    return table_.prefetch_index(packet.slot);
-  }
-  if (std::uint8_t* const copy = direct_queue_.append_frame(flow, frame.frame, packet::TunnelType::rtp, frame.media))
+  } else if (std::uint8_t* const copy =
+                 direct_queue_.append_frame(flow, frame.frame, packet::TunnelType::rtp, frame.media)) {
     map_payload_type(*frame.leg, copy);
+  }
 }
 
 // Gives `rtp`, which `leg` has received, the payload type of the peer leg.
@@ -279,17 +262,22 @@ void MediaForwarder::map_payload_type(const Leg& leg, std::uint8_t* rtp) const {
   return true;
 }
 
-// RTCP, and the first packet after a takeover or a re-pin, read more of a leg than its hot line.
+// A direct packet, RTCP, and the first packet after a takeover or a re-pin read more than the hot line of one leg.
 [[gnu::always_inline]] inline void MediaForwarder::prefetch_cold_lines(const MediaFrame& frame) const {
   const Leg* const leg = frame.leg;
   if (leg == nullptr) return;
+  table_.prefetch_kernel_copy(*leg);
   if (frame.kind == MediaKind::remote_rtcp_port || frame.kind == MediaKind::engine_rtcp) [[unlikely]] {
     prefetch_bytes(leg, sizeof(Leg));
     prefetch_bytes(&table_.get_meter(*leg), sizeof(continuity::QualityMeter));
   } else if (frame.is_from_engine()) {
     if (!leg->stream.has_fast_path(context_.stream_context)) prefetch_bytes(leg, sizeof(Leg));
-  } else if (leg->inbound.payload_type == UINT8_MAX) [[unlikely]] {
-    prefetch_bytes(&leg->remote_payload_types, sizeof(PayloadTypeTable));
+  } else {
+    if (leg->inbound.payload_type == UINT8_MAX) [[unlikely]] {
+      prefetch_bytes(&leg->remote_payload_types, sizeof(PayloadTypeTable));
+    }
+    const Leg* const peer_leg = leg->is_direct() ? table_.peek_leg(leg->inbound.target_slot) : nullptr;
+    if (peer_leg != nullptr) prefetch_line(&peer_leg->outbound);
   }
 }
 
@@ -298,44 +286,46 @@ void MediaForwarder::forward_frames(std::span<MediaFrame> frames) {
   // With a virtual MAC, no neighbor has to learn anything.
   has_confirmed_next_hop_ = context_.config.uses_virtual_mac;
   context_.stream_context.is_overloaded = context_.continuous_frame_count > kMaxContinuousFrameCount;
-  const auto find_leg = [&](MediaFrame& frame) {
-    frame.leg = table_.find_leg(frame.slot);
+  const auto locate_leg = [&](MediaFrame& frame) {
+    frame.leg = table_.locate_leg(frame.slot);
     if (frame.leg == nullptr) return;
     prefetch_line(frame.is_from_engine() ? static_cast<const void*>(&frame.leg->outbound) : &frame.leg->inbound);
   };
-  process_in_stages(
-      frames, find_leg, [&](const MediaFrame& frame) { prefetch_cold_lines(frame); },
-      [&](const MediaFrame& frame) {
-        if (frame.leg == nullptr || is_oversized(frame.media, *frame.leg)) [[unlikely]] {
-          context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
-          if (frame.leg == nullptr && !frame.is_from_engine())
-            legs_.report_orphan_packet(frame.slot, frame.source.address);
-        } else if (frame.is_from_engine()) {
-          forward_from_engine(frame, *frame.leg);
-        } else {
-          forward_from_remote(frame, *frame.leg);
-        }
-      });
+  const auto inspect_leg = [&](const MediaFrame& frame) { prefetch_cold_lines(frame); };
+  process_in_stages(frames, locate_leg, inspect_leg, [&](const MediaFrame& frame) {
+    if (frame.leg != nullptr) table_.reclaim_leg(*frame.leg);
+    if (frame.leg == nullptr || is_oversized(frame.media, *frame.leg)) [[unlikely]] {
+      context_.count_drop(frame.leg == nullptr ? DropReason::unknown_leg : DropReason::oversized);
+      if (frame.leg == nullptr && !frame.is_from_engine()) legs_.report_orphan_packet(frame.slot, frame.source.address);
+    } else if (frame.is_from_engine()) {
+      forward_from_engine(frame, *frame.leg);
+    } else {
+      forward_from_remote(frame, *frame.leg);
+    }
+  });
   forward_peer_packets();
 }
 
 // They follow the group's tunnel frames, among which are the earlier packets that their legs have held.
 void MediaForwarder::forward_peer_packets() {
-  const auto find_leg = [&](PeerPacket& packet) {
-    packet.leg = table_.find_leg(packet.slot);
+  const auto locate_leg = [&](PeerPacket& packet) {
+    packet.leg = table_.locate_leg(packet.slot);
     if (packet.leg != nullptr) prefetch_line(&packet.leg->outbound);
   };
   const auto inspect_leg = [&](const PeerPacket& packet) {
-    if (packet.leg != nullptr && !packet.received->leg->inbound.is_opaque &&
-        !packet.leg->stream.has_fast_path(context_.stream_context)) [[unlikely]] {
-      prefetch_bytes(packet.leg, sizeof(Leg));
+    const Leg* const leg = packet.leg;
+    if (leg == nullptr) return;
+    table_.prefetch_kernel_copy(*leg);
+    if (!leg->stream.has_fast_path(context_.stream_context) && !packet.received->leg->inbound.is_opaque) [[unlikely]] {
+      prefetch_bytes(leg, sizeof(Leg));
     }
   };
-  process_in_stages(std::span(peer_packets_).first(std::exchange(peer_packet_count_, 0)), find_leg, inspect_leg,
-                    [&](const PeerPacket& packet) {
-                      if (packet.leg == nullptr) return context_.count_drop(DropReason::unknown_leg);
-                      forward_from_peer_leg(packet);
-                    });
+  const auto packets = std::span(peer_packets_).first(std::exchange(peer_packet_count_, 0));
+  process_in_stages(packets, locate_leg, inspect_leg, [&](const PeerPacket& packet) {
+    if (packet.leg == nullptr) return context_.count_drop(DropReason::unknown_leg);
+    table_.reclaim_leg(*packet.leg);
+    forward_from_peer_leg(packet);
+  });
 }
 
 bool MediaForwarder::is_late_or_duplicate(LegSlot slot, Bytes media) const {

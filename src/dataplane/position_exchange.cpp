@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "dataplane/staged_loop.hpp"
+
 namespace pomona::dataplane {
 namespace {
 
@@ -74,17 +76,17 @@ void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::
   }
 }
 
-// Calls `prefetch_leg`, and later `handle_entry`, for each of `entries` whose slot has a leg. The leg is not reclaimed.
+// Calls `prefetch_leg`, and later `handle_entry`, for each of `entries` whose slot has a leg.
 void PositionExchange::visit_entries(const auto& entries, auto prefetch_leg, auto handle_entry) {
-  const auto peek_leg = [&](LegSlot slot) { return table_.contains(slot) ? table_.peek_leg(slot) : nullptr; };
-  process_with_prefetch(
-      std::span(entries.data(), entries.size()),
-      [&](const auto& entry) {
-        if (const Leg* const leg = peek_leg(entry.slot)) prefetch_leg(*leg);
-      },
-      [&](const auto& entry) {
-        if (const Leg* const leg = peek_leg(entry.slot)) handle_entry(entry, *leg);
-      });
+  const auto visit_leg = [&](auto visitor) {
+    return [&, visitor](const auto& entry) {
+      if (Leg* const leg = table_.contains(entry.slot) ? table_.locate_leg(entry.slot) : nullptr) visitor(entry, *leg);
+    };
+  };
+  process_in_stages(std::span(entries.data(), entries.size()),
+                    visit_leg([&](const auto& /*entry*/, const Leg& leg) { prefetch_line(&leg.outbound); }),
+                    visit_leg([&](const auto& /*entry*/, const Leg& leg) { prefetch_leg(leg); }),
+                    visit_leg(handle_entry));
 }
 
 void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::PositionBatch& batch) {
@@ -94,8 +96,8 @@ void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::
     leg.stream.prefetch_received_position();
     table_.prefetch_kernel_copy(leg);
   };
-  visit_entries(batch.positions, prefetch_leg, [&](const continuity::LegPosition& position, const Leg& /*leg*/) {
-    Leg& leg = *table_.find_leg(position.slot);
+  visit_entries(batch.positions, prefetch_leg, [&](const continuity::LegPosition& position, Leg& leg) {
+    table_.reclaim_leg(leg);
     if (leg.stream.receive_position(position.report, batch.epoch) && position.has_confirmed_source && is_current)
       sources_.confirm_source(leg);
   });
@@ -104,12 +106,11 @@ void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::
 void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::TotalsBatch& batch) {
   const auto prefetch_leg = [&](const Leg& leg) {
     prefetch_line(&leg.inbound);
-    prefetch_line(&leg.outbound);
     prefetch_line(&leg.swept_sent_packet_count);
     table_.prefetch_kernel_copy(leg);
   };
-  visit_entries(batch.totals, prefetch_leg, [&](const continuity::LegTotals& totals, const Leg& /*leg*/) {
-    Leg& leg = *table_.find_leg(totals.slot);
+  visit_entries(batch.totals, prefetch_leg, [&](const continuity::LegTotals& totals, Leg& leg) {
+    table_.reclaim_leg(leg);
     if (leg.outbound.ssrc != totals.ssrc) return;
     if (totals.received_packet_count > leg.inbound.statistics.packet_count) {
       leg.inbound.statistics = {totals.received_byte_count, totals.received_packet_count, totals.lost_packet_count};
@@ -121,7 +122,6 @@ void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::
 
 void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::QualityBatch& batch) {
   const auto prefetch_leg = [&](const Leg& leg) {
-    prefetch_line(&leg.outbound);
     prefetch_bytes(&table_.get_meter(leg), sizeof(continuity::QualityMeter));
   };
   visit_entries(batch.copies, prefetch_leg, [&](const continuity::QualityCopy& copy, const Leg& leg) {

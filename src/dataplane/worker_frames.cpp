@@ -69,8 +69,9 @@ std::optional<LegSlot> peek_tunnel_slot(Bytes frame, std::size_t ipv4_offset) {
 [[gnu::always_inline]] inline bool Worker::dispatch_datagram(Bytes frame, const packet::UdpDatagram& datagram,
                                                              MediaFrame& media_frame) {
   const Endpoint destination = datagram.destination;
-  media_frame.frame = frame;
-  media_frame.media = datagram.payload;
+  // A span that is copied whole would stall store forwarding.
+  media_frame.frame = {frame.data(), frame.size()};
+  media_frame.media = {datagram.payload.data(), datagram.payload.size()};
   media_frame.source = datagram.source;
   if (is_tunnel_port(destination.port)) return dispatch_tunnel_frame(destination, media_frame);
 
