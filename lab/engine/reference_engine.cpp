@@ -73,11 +73,17 @@ void ReferenceEngine::handle_packets(std::span<const engine::MediaPacket> packet
                                      engine::MediaOutput& output) {
   if (is_stalled_) return;
   const TimePoint lab_time = to_lab_time(now);
-  for (const engine::MediaPacket& packet : packets) prefetch_line(&sessions_[packet.session]);
   const auto prefetch_leg = [this](const engine::MediaPacket& packet) {
     EngineTraffic::prefetch_leg(sessions_[packet.session].load, packet.tunnel.header.leg_index);
   };
+  // The sessions are prefetched one burst ahead of their legs.
+  std::size_t prefetch_index = 0;
+  const auto prefetch_session = [&] {
+    if (prefetch_index < packets.size()) prefetch_line(&sessions_[packets[prefetch_index++].session]);
+  };
+  for (std::size_t count = 0; count < 3 * kPrefetchBurstSize; ++count) prefetch_session();
   process_with_prefetch(packets, prefetch_leg, [&](const engine::MediaPacket& packet) {
+    prefetch_session();
     const auto& [index, tunnel] = packet;
     const Session& session = sessions_[index];
     if (tunnel.header.leg_index < session.load.leg_count) {

@@ -156,9 +156,11 @@ void StreamChecker::check_packet(const ReceivedPacket& packet, const CallProfile
 Duration StreamChecker::measure_timestamp_excess(const Reception& reception, std::uint32_t timestamp,
                                                  const CallProfile& profile) const {
   if (!is_at_border() || !is_full_rate_) return {};
-  const Duration step =
-      from_milliseconds(static_cast<std::int32_t>(timestamp - timestamp_) / get_clock_rates(profile).maximum);
-  return std::clamp<Duration>(step - (reception.send_time - last_.send_time) - profile.get_max_hold_time(), 0s, 30min);
+  // Every stream gets here after a takeover, and a regular one then reads no further cache line.
+  const double max_rate = is_regular_ ? format_.ticks_per_ms : get_clock_rates(profile).maximum;
+  const Duration hold_time = is_regular_ ? Duration{} : profile.get_max_hold_time();
+  const Duration step = from_milliseconds(static_cast<std::int32_t>(timestamp - timestamp_) / max_rate);
+  return std::clamp<Duration>(step - (reception.send_time - last_.send_time) - hold_time, 0s, 30min);
 }
 
 bool StreamChecker::check_discontinuity(const Reception& reception, std::uint32_t timestamp, const CallProfile& profile,

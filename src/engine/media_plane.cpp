@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.hpp"
 #include "common/virtual_endpoint_space.hpp"
 #include "net/multipath_link.hpp"
 #include "packet/probe.hpp"
@@ -22,10 +23,10 @@ bool MediaPlane::receive_packets(Transport& transport, TimePoint now) {
   now_ = now;
   const std::span<const Datagram> datagrams = transport.receive_datagrams();
   synchronize_shard(now);
-  prefetch_sessions(datagrams);
   const bool is_healthy =
       application_.is_healthy(now) && (shards_ == nullptr || shard_index_ != 0 || shards_->are_all_running(now));
-  for (const Datagram& datagram : datagrams) {
+  for (std::size_t prefetch_index = kPrefetchDistance; const Datagram& datagram : datagrams) {
+    if (prefetch_index < datagrams.size()) prefetch_session(datagrams[prefetch_index++]);
     const auto tunnel = packet::parse_tunnel(datagram.payload);
     if (!tunnel && net::parse_link_id(to_string_view(datagram.payload))) {
       link_mailbox_.incoming.push(
@@ -64,13 +65,10 @@ void MediaPlane::synchronize_shard(TimePoint now) {
 
 // A session gets one packet per ptime, so its table entry is rarely in the cache. GCC deletes calls to a function whose
 // only effect is a prefetch, unless it inlines them first.
-[[gnu::flatten]] void MediaPlane::prefetch_sessions(std::span<const Datagram> datagrams) {
-  for (const Datagram& datagram : datagrams) {
-    const auto tunnel = packet::parse_tunnel(datagram.payload);
-    if (!tunnel) continue;
-    if (const Group* group = find_attached_group(tunnel->header.group))
-      group->sessions.prefetch(tunnel->header.pin_token);
-  }
+[[gnu::flatten]] void MediaPlane::prefetch_session(const Datagram& datagram) {
+  const auto tunnel = packet::parse_tunnel(datagram.payload);
+  if (const Group* group = tunnel ? find_attached_group(tunnel->header.group) : nullptr)
+    group->sessions.prefetch(tunnel->header.pin_token);
 }
 
 MediaPlane::Group* MediaPlane::find_attached_group(GroupId id) {

@@ -99,7 +99,7 @@ class MediaPlane final : public MediaOutput {
 
   // Records this shard's progress, and adopts what the probes have told the first shard.
   void synchronize_shard(TimePoint now);
-  void prefetch_sessions(std::span<const Datagram> datagrams);
+  void prefetch_session(const Datagram& datagram);
   Group* find_attached_group(GroupId id);
   void answer_probe(Group& group, Transport& transport, const Datagram& datagram, TimePoint now);
   void publish_group_state(const Group& group, TimePoint now);
