@@ -77,6 +77,7 @@ struct RelayLink {
   std::unique_ptr<VethFeeder> feeder;
   std::unique_ptr<port::Port> port;
   std::deque<QueueLink> queues;
+  Duration reported_poll_time{};
 };
 
 class FeederNode final : public Node {
@@ -90,10 +91,15 @@ class FeederNode final : public Node {
     }
   }
 
+  // Counts the poll time of the busiest relay since the previous call, which is the active.
   Progress get_progress() override {
-    Progress progress;
-    for (const RelayLink& link : links_) progress.relay_poll_time_s += to_seconds(link.feeder->get_poll_time());
-    return progress;
+    Duration max_time{};
+    for (RelayLink& link : links_) {
+      const Duration time = link.feeder->get_poll_time();
+      max_time = std::max(max_time, time - std::exchange(link.reported_poll_time, time));
+    }
+    progress_.relay_poll_time_s += to_seconds(max_time);
+    return progress_;
   }
 
   void set_link_rules(const std::vector<LinkRule>& rules) override { segment_->set_link_rules(rules); }
@@ -122,6 +128,7 @@ class FeederNode final : public Node {
     for (RelayLink& link : links_) std::ranges::for_each(link.queues, &QueueLink::flush_frames);
   }
 
+  Progress progress_;
   std::mutex links_mutex_;
   std::deque<RelayLink> links_;
   std::unique_ptr<Node> segment_;

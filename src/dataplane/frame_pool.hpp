@@ -33,6 +33,10 @@ class FramePool {
   void hold_rtp_frame(FrameList& list, Bytes frame, Bytes rtp, std::uint32_t max_frame_count);
   // For a frame from peek_frames(), returns when it was first held. Any other frame has just arrived.
   TimePoint get_arrival_time(Bytes frame) const;
+  // Returns 0 if `list` is empty.
+  Duration get_first_frame_age(const FrameList& list) const {
+    return list.is_empty() ? Duration{} : context_.now - get_cell(list.first_offset).arrival_time;
+  }
   // Moves all frames of `source` to the front of `destination`.
   void prepend_frames(FrameList& source, FrameList& destination);
   // Drops the expired frames at the front of `list`.

@@ -14,6 +14,8 @@ using PermissionStep = std::chrono::duration<std::int64_t, std::centi>;
 // A frame that the XDP program forwards leaves only when the driver's poll ends, which nothing reports. This exceeds
 // a poll of 64 frames on a CPU that is not preempted.
 constexpr Duration kKernelTransmitDelay = 500us;
+// A frame that has waited for longer cannot overtake an earlier one that the kernel has forwarded.
+constexpr Duration kMaxFreshAge = 2 * kKernelTransmitDelay;
 
 template <typename Value>
 void store_if_changed(Value& destination, std::type_identity_t<Value> value) {
@@ -77,7 +79,7 @@ void KernelFlows::refresh_due_legs() {
 }
 
 void KernelFlows::finish_poll(const PollResult& result) {
-  has_waited_for_kernel_ = false;
+  may_wait_for_kernel_ = result.backlog_age <= kMaxFreshAge;
   if (!result.has_unsent_frames) {
     lend_legs(reclaimed_slots_);
     if (result.waiting_frame_count == 0) lend_legs(holding_slots_);
@@ -162,11 +164,11 @@ void KernelFlows::reclaim_leg_for_poll(Leg& leg) {
 // Keeps the worker's part of a burst behind the kernel's. A worker that is already behind does not wait.
 void KernelFlows::wait_for_kernel_transmission(const port::KernelLeg& entry) {
   const continuity::ShortTime audio_time = continuity::StreamTime{entry.stream.audio_time};
-  if (has_waited_for_kernel_ || !context_.role.is_active || abs(context_.stream_context.now - audio_time) > 1ms ||
-      context_.shared.port.get_queue(context_.worker_index).get_batch_age() > 1ms) {
+  if (!may_wait_for_kernel_ || !context_.role.is_active || abs(context_.stream_context.now - audio_time) > 1ms ||
+      context_.shared.port.get_queue(context_.worker_index).get_batch_age() > kMaxFreshAge) {
     return;
   }
-  has_waited_for_kernel_ = true;
+  may_wait_for_kernel_ = false;
   std::this_thread::sleep_for(kKernelTransmitDelay);
 }
 

@@ -43,6 +43,8 @@ class KernelFlows final : LegLender {
     // The frames in the worker's backlog, and those that it has ever appended to it.
     std::size_t waiting_frame_count = 0;
     std::uint64_t appended_frame_count = 0;
+    // Of the backlog's first frame.
+    Duration backlog_age{};
   };
   // Returns the reclaimed legs to the kernel. Call it after the poll's last transmission.
   void finish_poll(const PollResult& result);
@@ -85,7 +87,7 @@ class KernelFlows final : LegLender {
   // Of reclaimed legs that had held frames. Those may now be in the backlog, where no pending count covers them.
   std::vector<LegSlot> holding_slots_;
   // In the current poll.
-  bool has_waited_for_kernel_ = false;
+  bool may_wait_for_kernel_ = true;
   std::deque<Checkpoint> checkpoints_;
   // Of the frames from the DirectQueue that are still pending, and the number of earlier ones.
   std::deque<LegSlot> direct_slots_;

@@ -222,7 +222,8 @@ void Worker::update_kernel_flows() {
                               .has_unsent_frames = transmitter_.has_held_frames(),
                               .has_unhandled_frames = !unhandled_frames_.empty(),
                               .waiting_frame_count = backlog_.frame_count,
-                              .appended_frame_count = appended_frame_count_});
+                              .appended_frame_count = appended_frame_count_,
+                              .backlog_age = pool_.get_first_frame_age(backlog_)});
 }
 
 void Worker::wake_control_thread() {
