@@ -1,12 +1,11 @@
 #include "lab/bridge/feeder_node.hpp"
 
-#include <cstring>
 #include <deque>
 #include <thread>
 
+#include "lab/bridge/queue_link.hpp"
 #include "lab/bridge/veth_feeder.hpp"
 #include "lab/cluster/kernel_network.hpp"
-#include "lab/segment/fair_mutex.hpp"
 #include "lab/segment/segment_node.hpp"
 #include "port/port_config.hpp"
 
@@ -16,48 +15,6 @@ namespace {
 // Like interrupt moderation. A partial batch costs nearly as much to feed as a full one.
 constexpr Duration kPollInterval = 700us;
 constexpr std::uint32_t kTimingInterval = 8;
-
-// Carries the frames of one queue, in both directions. Thread-safe.
-class QueueLink {
- public:
-  QueueLink(port::Queue& segment, port::Queue& veth) : segment_(segment), veth_(veth) {}
-
-  // Returns the number of frames that it took from the segment. The last of them wait for flush_frames().
-  std::size_t feed_frames() {
-    const std::scoped_lock lock(mutex_);
-    const auto frames = segment_.receive_frames();
-    for (const Bytes frame : frames) {
-      std::uint8_t* buffer = veth_.allocate_frame(frame.size());
-      if (buffer == nullptr) {
-        exchange_batch();
-        buffer = veth_.allocate_frame(frame.size());
-      }
-      std::memcpy(buffer, frame.data(), frame.size());
-    }
-    return frames.size();
-  }
-
-  // Passes on all frames that the relay has transmitted.
-  void flush_frames() {
-    const std::scoped_lock lock(mutex_);
-    exchange_batch();
-    segment_.transmit_frames();
-  }
-
- private:
-  void exchange_batch() {
-    veth_.transmit_frames();
-    for (auto frames = veth_.receive_frames(); !frames.empty(); frames = veth_.receive_frames()) {
-      for (const Bytes frame : frames) {
-        std::memcpy(port::allocate_frame_or_transmit(segment_, frame.size()), frame.data(), frame.size());
-      }
-    }
-  }
-
-  port::Queue& segment_;
-  port::Queue& veth_;
-  FairMutex mutex_;
-};
 
 // Connects a relay's veth to its port on the segment.
 struct RelayLink {
