@@ -27,7 +27,7 @@ struct FeederBatch : port::FrameBatch<kFeederBatchSize> {
   uint32_t preceding_ring_counts[kFeederBatchSize];
   // The next three are valid only if this is set.
   bool is_timed;
-  // When a program last ran, and whether it fed a frame.
+  // When a program last ended, and whether it fed a frame.
   uint64_t run_time_ns;
   bool has_fed_frame;
   // The time for which the relay's interface has been polled for this batch.

@@ -16,7 +16,8 @@ inline constexpr Duration kMaxTransmitDelay = 35ms;
 // Thread-safe.
 class QueueLink {
  public:
-  QueueLink(port::Queue& segment, port::Queue& veth, std::function<TimePoint()> read_clock = Clock::now) : segment_(segment), veth_(veth), read_clock_(std::move(read_clock)) {}
+  QueueLink(port::Queue& segment, port::Queue& veth, std::function<TimePoint()> read_clock = Clock::now)
+      : segment_(segment), veth_(veth), read_clock_(std::move(read_clock)) {}
 
   // Returns the number of frames that it took from the segment. The last of them wait for flush_frames().
   std::size_t feed_frames() {

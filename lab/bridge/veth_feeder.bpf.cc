@@ -73,9 +73,8 @@ constexpr long kMinHeadroom = 32;
 }
 
 [[gnu::always_inline]] void record_poll(FeederBatch& batch) {
-  const uint64_t now_ns = read_clock_ns();
-  if (now_ns - batch.run_time_ns >= kMinPollDurationNs) batch.poll_time_ns += now_ns - batch.run_time_ns;
-  batch.run_time_ns = now_ns;
+  const uint64_t interval_ns = read_clock_ns() - batch.run_time_ns;
+  if (interval_ns >= kMinPollDurationNs) batch.poll_time_ns += interval_ns;
 }
 
 // Returns the batch that this CPU is feeding, or nullptr.
@@ -117,16 +116,17 @@ extern "C" [[gnu::section("xdp")]] int collect_frame(xdp_md* context) {
   const uint32_t queue_index = select_queue(bytes);
   const uint64_t cpu = get_cpu();
   FeederBatch* const batch = lock_polled_batch(cpu);
+  if (batch != nullptr && batch->is_timed) record_poll(*batch);
   if (batch == nullptr || batch->index != queue_index || !return_in_batch(context, *batch)) {
     return_in_ring(context, queue_index);
   }
   if (batch == nullptr) return XDP_DROP;
 
-  if (batch->is_timed) record_poll(*batch);
   const bool has_fed_frame = call_helper<BPF_FUNC_xdp_adjust_head>(context, -kMinHeadroom) == 0 &&
                              call_helper<BPF_FUNC_xdp_adjust_head>(context, kMinHeadroom) == 0 &&
                              feed_next_frame(context, *batch);
   batch->has_fed_frame = has_fed_frame;
+  if (batch->is_timed) batch->run_time_ns = read_clock_ns();
   __sync_lock_test_and_set(&batch->owner, cpu);
   return has_fed_frame ? XDP_TX : XDP_DROP;
 }

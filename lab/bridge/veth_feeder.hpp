@@ -21,7 +21,7 @@ class VethFeeder : public port::Port {
 };
 
 // `interface_name` is the peer of the relay's interface. Both need a queue per CPU, and the relay needs native XDP.
-// One batch in `timing_interval` is timed, which costs a clock reading per frame. Throws std::runtime_error.
+// One batch in `timing_interval` is timed, which costs two clock readings per frame. Throws std::runtime_error.
 std::unique_ptr<VethFeeder> open_veth_feeder(const std::string& interface_name, std::size_t queue_count,
                                              const VirtualEndpointSpace& endpoint_space, std::uint32_t timing_interval);
 

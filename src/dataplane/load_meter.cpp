@@ -16,8 +16,9 @@ constexpr Duration kMinBacklogAge = 1ms;
 constexpr std::size_t kMinPollCount = 8;
 // Timers, position reports and system calls count only up to this multiple of the frames' own time.
 constexpr double kMaxWorkerOverheadFactor = 1.5;
-// The driver's work precedes and follows the XDP program. See journal/overload.md.
-constexpr double kDriverOverheadFactor = 1.25;
+// The work of the driver and the bulk queue precedes and follows the timed program. See
+// journal/kernel-bulk-forwarding.md.
+constexpr double kDriverOverheadFactor = 1.5;
 constexpr std::uint64_t kMinTimedPacketCount = 32;
 // A leg's first packets are expensive, and need a worker even if the kernel forwards. This many packets per command
 // belong to setups, and not to the load of established calls.

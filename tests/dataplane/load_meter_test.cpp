@@ -106,7 +106,7 @@ TEST(KernelLoadMeter, LoadIsThatOfTheBusiestCpuWithEnoughSamples) {
        .timed_packet_count = 1000,
        .timed_duration_ns = 400'000},
       {.to_engine_packet_count = 50'000, .timed_packet_count = 3, .timed_duration_ns = 12'000}};
-  EXPECT_NEAR(meter.finish_window(start_time + 50ms, counters), 0.5, 1e-6);
+  EXPECT_NEAR(meter.finish_window(start_time + 50ms, counters), 0.6, 1e-6);
   EXPECT_EQ(meter.finish_window(start_time + 100ms, counters), 0);
 }
 

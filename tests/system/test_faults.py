@@ -187,3 +187,16 @@ def test_affected_stream_and_missing_standby_exit_with_1(tmp_path: Path) -> None
     assert lab.returncode == 1
     assert violations["recovery_deadline_misses"] > 0
     assert violations["late_standbys"] == 1
+
+
+def test_feeders_carry_direct_and_bridged_calls_through_a_switchover_and_a_crash(tmp_path: Path) -> None:
+    require_root("--network xdp")
+    # The lab uses feeders above 10,000 forwarded packets/s per core, and at least 60,000.
+    call_count = 80 * max(len(os.sched_getaffinity(0)), 6)
+    mix = [{"legs": 2, "route": route, "dtmf_per_minute": 6.0} for route in ("auto", "engine")]
+    scenario_path = write_scenario(tmp_path, duration_s=4, cluster={"engine_capacity": call_count},
+                                   traffic={"calls": call_count, "setups_per_s": 50, "packet_rate_scale": 1.0,
+                                            "mix": mix},
+                                   faults=[make_fault(1, "switchover", "active"), make_fault(2.5, "kill", "active")])
+    report = run_scenario(scenario_path, "--network", "xdp", "--scale", "1")
+    assert report["media"]["forwarded_packets_per_s"] > 125 * call_count
