@@ -5,12 +5,16 @@
 namespace pomona::continuity {
 
 // A later digit can have the same key, if its sender's clock has stopped or it replays a recording.
-std::optional<DigitMatch> DigitMapper::Digit::match_key(const DigitPacket& packet) {
+std::optional<DigitMatch> DigitMapper::Digit::match_key(const DigitPacket& packet, bool follows_repin) {
   const auto& [header, event] = std::tie(packet.header, packet.event);
   const bool has_alias = event.code == key.code && packet.get_key().compute_hash() == first_key_hash;
   if (packet.get_key() != key) return has_alias ? std::optional(DigitMatch::late) : std::nullopt;
   if (!is_sent && header.marker && packet.is_first()) return std::nullopt;
   const StreamTime interval = packet.arrival_time - latest_time;
+  // The sequence numbers of two pins are unrelated, since an engine may have split or joined the sender's packets.
+  const bool advances_digit = has_end ? event.is_end && interval < kStartTimeTolerance
+                                      : event.is_end || event.duration > duration || wraps_duration(packet);
+  if (follows_repin && !header.marker && advances_digit) return DigitMatch::latest_digit;
   if (!is_ahead_of(packet)) {
     const bool is_restart = event.is_end ? has_end && header.marker && interval > kMinDigitPause
                                          : has_end || (event.duration < duration && !wraps_duration(packet));
@@ -88,7 +92,8 @@ std::optional<DigitMatch> DigitMapper::match_digits(const auto& match_digit) {
 }
 
 DigitMatch DigitMapper::classify_packet(const DigitPacket& packet, StreamTime predecessor_end_time) {
-  if (const auto match = match_digits([&](Digit& digit) { return digit.match_key(packet); })) return *match;
+  if (const auto match = match_digits([&](Digit& digit) { return digit.match_key(packet, !is_source_current_); }))
+    return *match;
   for (const auto& digit : digits_) {
     if (digit && is_source_current_ && digit->follows_packet(packet)) return DigitMatch::late;
   }
@@ -101,6 +106,7 @@ DigitMatch DigitMapper::classify_packet(const DigitPacket& packet, StreamTime pr
     if (const auto match = match_digits([&](Digit& digit) { return digit.match_part(packet, !is_source_current_); }))
       return *match;
   }
+  if (may_be_forgotten(packet)) return DigitMatch::late;
   if (has_inherited_position_ && !packet.has_known_start && !(packet.header.marker && packet.is_first())) {
     const bool has_exact_start = packet.claims_start() || is_same_source || packet.follows_own_audio;
     if (packet.estimate_start_time() - (has_exact_start ? 0ms : kStartTimeTolerance) < predecessor_end_time ||
@@ -114,6 +120,14 @@ DigitMatch DigitMapper::classify_packet(const DigitPacket& packet, StreamTime pr
     digit->candidate_key_hash = packet.get_key().compute_hash();
   }
   return DigitMatch::new_digit;
+}
+
+// Whether the digit of `packet` began before both of `digits_`, as when an engine has played digits during it.
+bool DigitMapper::may_be_forgotten(const DigitPacket& packet) const {
+  return !packet.claims_start() && std::ranges::all_of(digits_, [&](const std::optional<Digit>& digit) {
+    return digit && digit->key.source_ssrc != packet.header.ssrc &&
+           packet.estimate_start_time() - digit->first_time < 0ms;
+  });
 }
 
 void DigitMapper::record_packet(const DigitPacket& packet, DigitMatch match,

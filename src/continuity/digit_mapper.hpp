@@ -76,6 +76,11 @@ class DigitMapper {
 
   // Returns the latest digit sent, with the key of its latest packet.
   std::optional<DigitAnchor> get_latest_digit() const;
+  // Whether `key` is that of the latest digit, which was sent within kStartTimeTolerance.
+  bool is_in_progress(const DigitKey& key, StreamTime now) const {
+    return digits_[0] && digits_[0]->is_sent && digits_[0]->key == key &&
+           now - digits_[0]->latest_time < kStartTimeTolerance;
+  }
   // Whether this relay has received no digit since it took over.
   bool is_history_inherited() const { return has_inherited_position_ && !digits_[0]; }
   // Returns how far `packet` is ahead of the previous packet of its digit. More than 1 means that one may be missing.
@@ -140,13 +145,14 @@ class DigitMapper {
     }
     bool follows_packet(const DigitPacket& packet) const;
     bool may_move_to(const DigitPacket& packet) const;
-    std::optional<DigitMatch> match_key(const DigitPacket& packet);
+    std::optional<DigitMatch> match_key(const DigitPacket& packet, bool follows_repin);
     std::optional<DigitMatch> match_part(const DigitPacket& packet, bool follows_repin);
   };
 
   bool is_from_latest_source(const DigitPacket& packet) const {
     return is_source_current_ && digits_[0]->key.source_ssrc == packet.header.ssrc;
   }
+  bool may_be_forgotten(const DigitPacket& packet) const;
   // A packet that matches the previous digit is late.
   std::optional<DigitMatch> match_digits(const auto& match_digit);
 

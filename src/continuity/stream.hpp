@@ -155,6 +155,10 @@ class Stream {
   // Returns whether some relay has sent a packet with a higher sequence number, and no lower timestamp, than `header`.
   bool precedes_sent_packet(const packet::RtpHeader& header, const Context& context);
 
+  // Returns whether a packet under `pin_token`, which a new pin has just replaced, ends the digit in progress. Senders
+  // may send all end packets at once, so the new source would have none.
+  bool ends_digit_of_earlier_pin(const packet::RtpPacket& rtp, PinToken pin_token, const Context& context) const;
+
   std::optional<SourceView> find_source(const Context& context);
   std::optional<OutputView> find_output(const Context& context);
 
@@ -180,6 +184,8 @@ class Stream {
     // An earlier active has used offsets that are not replicated; see Timing::relay.
     bool lacks_offsets : 1 = false;
     bool lacks_octet_count : 1 = false;
+    // The previous active has handed over, its last packet is not known, and this relay has sent no audio yet.
+    bool lacks_final_report : 1 = false;
     // Packets may take the fast path.
     bool is_steady : 1 = false;
     bool is_blocked : 1 = false;
@@ -198,7 +204,7 @@ class Stream {
     bool has_proposed_digit : 1 = false;
     // This relay has proposed an anchor whose SSRC differs from that of an earlier one.
     bool has_replaced_source : 1 = false;
-    // After a switchover, this relay has replaced the inherited anchor by another one of the same source.
+    // This relay has replaced the inherited anchor by another one of the same source.
     bool has_replaced_inherited_anchor : 1 = false;
     // Rises with each correction of the source's clock, and falls by one per check_window().
     std::uint8_t correction_score = 0;
@@ -299,6 +305,7 @@ class Stream {
   std::optional<Verdict> wait_for_window(const InputPacket& packet, RtpCounters counters, const Context& context);
   RtpCounters add_headroom(RtpCounters counters, StreamTime now) const;
   bool has_event_surplus() const;
+  std::uint32_t get_max_packet_rate() const;
   Checkpoint make_checkpoint(RtpCounters counters, StreamTime now) const;
   void advance_checkpoint(RtpCounters counters, const Context& context);
   Checkpoint make_stopped_checkpoint(std::uint32_t sequence, StreamTime now) const;
@@ -307,7 +314,7 @@ class Stream {
   RtpCounters get_thresholds(StreamTime now) const;
   void open_steady_state(SteadyState& state, RtpCounters limits, StreamTime now) const;
   void update_fast_path(StreamTime now);
-  void expect_timestamp_step(std::uint32_t step) { hot_.short_step = std::min(step * 7 / 8, kMaxShortStep); }
+  void expect_timestamp_step(std::uint32_t step);
   void disable_fast_path();
 
   // stream_source.cpp: the source and the totals, for RTCP.
@@ -321,6 +328,7 @@ class Stream {
   void adopt_final_position(const Context& context);
   SteadyState make_resume_state(StreamTime takeover_time) const;
   bool can_resume_sequence(std::uint32_t sequence) const;
+  bool may_repeat_sent_audio(const InputPacket& packet, const Context& context) const;
   std::optional<Verdict> check_first_audio(const InputPacket& packet, RtpCounters counters, const Context& context);
   void resume_position(std::uint32_t sequence);
   static Position make_position(const Checkpoint& checkpoint, StreamTime lead, RtpCounters highest, StreamTime now);
@@ -341,6 +349,7 @@ class Stream {
   bool precedes_fixed_digit(const packet::RtpHeader& audio, std::uint32_t max_delay) const;
   bool is_unanchored_source(Ssrc ssrc) const;
   std::optional<std::uint32_t> find_inherited_timestamp(const DigitPacket& packet, StreamTime now) const;
+  std::optional<std::uint32_t> find_unanchored_timestamp(const DigitPacket& packet, StreamTime now) const;
   std::optional<std::uint32_t> find_anchored_timestamp(const DigitPacket& packet) const;
   std::optional<std::uint32_t> map_digit_timestamp(const DigitPacket& packet, StreamTime now) const;
   bool is_derivable(const DigitAnchor& digit, bool is_inserted) const;

@@ -14,6 +14,7 @@ constexpr StreamTime kMaxDelayAcrossPins = 100ms;
 }  // namespace
 
 Verdict Stream::translate_audio(InputPacket& packet, const Context& context) {
+  if (may_repeat_sent_audio(packet, context)) return Verdict::late_or_duplicate;
   if (is_previous_source(packet.header.ssrc)) return restart_if_confirmed(packet, context);
   if (!is_current_source(packet.header.ssrc) || (local_.lacks_offsets && !local_.is_position_reported)) {
     // While it waited for confirmation, a later digit has ended its anchor.
@@ -83,7 +84,7 @@ Verdict Stream::translate_anchored_audio(InputPacket& packet, const Context& con
                                             sequencer.follows_restart_candidate(arrival, hot_.highest_sequence)) &&
                                                !fits_timestamp(counters.timestamp, now);
   if (may_be_stray) return restart_if_confirmed(packet, context);
-  if (!has_same_clock) return propose_anchor(arrival, packet.clock_rate, context);
+  if (!has_same_clock) return propose_anchor(arrival, packet.clock_rate, context, /*keeps_lag=*/true);
   return send_anchored_audio(packet, counters, context);
 }
 
@@ -130,7 +131,10 @@ bool Stream::is_late_audio(RtpCounters counters, StreamTime now) const {
   if (distance < kMaxNeighborDistance && delay <= to_ticks(kMaxTimestampAge, get_clock_rate())) {
     const std::uint32_t interval = get_ticks_per_packet();
     const std::uint32_t audio_delay = std::min(delay, hot_.highest_timestamp - counters.timestamp);
-    if (audio_delay <= distance * interval || audio_delay % interval == 0) return true;
+    // An unused anchor's first timestamp is one packet after `latest.sequence`.
+    if (audio_delay <= distance * interval || (local_.is_anchor_unused && delay <= (distance + 1) * interval) ||
+        audio_delay % interval == 0)
+      return true;
   }
   if (local_.is_position_inherited) return false;
   return (distance < kMaxMisorder && delay <= to_ticks(kMaxReorderDelay, get_clock_rate()) &&
@@ -254,7 +258,7 @@ Verdict Stream::propose_anchor(const Arrival& arrival, std::uint32_t clock_rate,
   if ((has_mapping() || local_.has_sent_packet) && header.ssrc != mapping_->anchor.source_ssrc) {
     local_.has_replaced_source = true;
     local_.previous_timestamp_offset = hot_.timestamp_offset;
-  } else if (context.follows_switchover && is_anchored() && local_.proposal_count == 0 &&
+  } else if (has_mapping() && !local_.has_replaced_source && !local_.has_replaced_inherited_anchor &&
              mapping_->timing == Timing::source) {
     local_.has_replaced_inherited_anchor = true;
     local_.previous_timestamp_offset = mapping_->anchor.timestamp_offset;
@@ -292,11 +296,12 @@ Verdict Stream::propose_anchor(const Arrival& arrival, std::uint32_t clock_rate,
 
 void Stream::emit_audio(InputPacket& packet, RtpCounters counters) {
   packet.header.marker |= local_.is_anchor_unused;
-  local_.is_anchor_unused = local_.is_source_new = local_.lacks_offsets = false;
   hot_.payload_type = packet.header.payload_type;
   hot_.timestamp_offset = counters.timestamp - packet.header.timestamp;
-  // The source's own ptime may be shorter than the signaled one.
-  const StreamTime interval = std::clamp(packet.arrival_time - get_audio_time(), 1ms, get_ptime());
+  // The source's own ptime may be shorter than the signaled one. Its first packet does not show that.
+  const StreamTime interval =
+      local_.is_source_new ? get_ptime() : std::clamp(packet.arrival_time - get_audio_time(), 1ms, get_ptime());
+  local_.is_anchor_unused = local_.is_source_new = local_.lacks_offsets = local_.lacks_final_report = false;
   expect_timestamp_step(std::clamp(counters.timestamp - hot_.highest_timestamp, to_ticks(interval, get_clock_rate()),
                                    to_ticks(get_ptime(), get_clock_rate())));
   set_audio_position(counters.timestamp, packet.arrival_time);

@@ -12,6 +12,8 @@ namespace {
 constexpr std::uint16_t kSequenceReservation = 16;
 // Leaves a packet that turns out to start a digit time for its commit, before the data plane drops it at 200 ms.
 constexpr StreamTime kMaxUndecidedTime = 150ms;
+// The duration field is full after 1,365 ms at 48 kHz.
+constexpr StreamTime kMinWrapTime = 1s;
 
 }  // namespace
 
@@ -53,7 +55,12 @@ Verdict Stream::translate_event(InputPacket& packet, const Context& context) {
   // A digit that is as old as its anchor may have begun on the previous source.
   digit_packet.has_known_start = (anchored_timestamp && !local_.is_digit_anchor_unused) ||
                                  (mapped_timestamp && mapped_timestamp != mapping_->anchor.first_timestamp);
-  const DigitMatch match = local_.digits.classify_packet(digit_packet, context.predecessor_end_time);
+  DigitMatch match = local_.digits.classify_packet(digit_packet, context.predecessor_end_time);
+  if (match == DigitMatch::unknown_timestamp && is_unanchored_source(packet.header.ssrc)) {
+    mapped_timestamp = find_unanchored_timestamp(digit_packet, now);
+    digit_packet.has_known_start = mapped_timestamp.has_value();
+    if (mapped_timestamp) match = DigitMatch::new_digit;
+  }
   if (match == DigitMatch::late || match == DigitMatch::undecided) {
     const StreamTime end_time = packet.arrival_time + kMaxUndecidedTime;
     return match == DigitMatch::undecided && now < end_time ? wait_until(end_time) : Verdict::late_or_duplicate;
@@ -206,6 +213,32 @@ std::optional<std::uint32_t> Stream::find_inherited_timestamp(const DigitPacket&
   return was_mapped ? std::optional(timestamp) : std::nullopt;
 }
 
+// The same for a source that goes on after its anchor has ended. The previous active has either mapped the digit by
+// that anchor, or committed another timestamp for it.
+std::optional<std::uint32_t> Stream::find_unanchored_timestamp(const DigitPacket& packet, StreamTime now) const {
+  if (local_.has_replaced_inherited_anchor) return find_inherited_timestamp(packet, now);
+  if (!local_.digits.is_history_inherited() || mapping_->timing == Timing::relay) return std::nullopt;
+  const Checkpoint& checkpoint = mapping_->checkpoint;
+  const std::uint32_t timestamp = packet.header.timestamp + mapping_->anchor.timestamp_offset;
+  const std::optional<DigitAnchor>& digit = mapping_->digit;
+  const bool may_be_committed_digit =
+      digit && digit->key.code == packet.event.code &&
+      timestamp - digit->output_timestamp < to_ticks(kStartTimeTolerance, get_clock_rate());
+  // Another engine may have the same SSRC and unrelated timestamps.
+  const bool is_plausible = checkpoint.get_timestamp_lead(timestamp, now) < kTimestampWindow &&
+                            !is_lagging(timestamp, packet.estimate_start_time() - kStartTimeTolerance);
+  const bool was_mapped = !mapping_->anchor.starts_after(timestamp - 1, now) && !may_be_committed_digit &&
+                          include_digits(timestamp - 1, now) == timestamp - 1;
+  return is_plausible && was_mapped ? std::optional(timestamp) : std::nullopt;
+}
+
+bool Stream::ends_digit_of_earlier_pin(const packet::RtpPacket& rtp, PinToken pin_token, const Context& context) const {
+  const auto event = packet::parse_telephone_event(rtp.payload);
+  return local_.epoch == context.epoch && pin_token != PinToken::none && has_anchor_of_earlier_pin() &&
+         pin_token == mapping_->anchor.pin_token && is_event_type(rtp.header.payload_type) && event && event->is_end &&
+         local_.digits.is_in_progress({rtp.header.ssrc, rtp.header.timestamp, event->code}, context.now);
+}
+
 // Returns whether `audio` is at most `max_delay` ticks before a digit that this relay has yet to send, and whose
 // timestamp it must keep because an earlier active may have used it. A new anchor would put `audio` ahead of that.
 bool Stream::precedes_fixed_digit(const packet::RtpHeader& audio, std::uint32_t max_delay) const {
@@ -229,7 +262,9 @@ std::optional<std::uint32_t> Stream::find_anchored_timestamp(const DigitPacket& 
   // A later digit can have the same key.
   const StreamTime age = -mapping_->checkpoint.get_timestamp_lead(timestamp, packet.estimate_start_time());
   const auto latest = local_.digits.get_latest_digit();
-  return !latest && (!packet.claims_start() || age < kMinReplayInterval) ? std::optional(timestamp) : std::nullopt;
+  const bool may_wrap_duration = !packet.header.marker && age >= kMinWrapTime;
+  return !latest && (!packet.claims_start() || age < kMinReplayInterval || may_wrap_duration) ? std::optional(timestamp)
+                                                                                              : std::nullopt;
 }
 
 // Returns the timestamp that the Anchor gives a new digit, unless the digit began before the Anchor or does not fit the

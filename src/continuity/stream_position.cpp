@@ -50,6 +50,10 @@ void Stream::inherit_position(const Context& context) {
   hot_.highest_sequence = top.sequence;
   set_audio_position(top.timestamp, top_time);
   if (has_report && has_final_report_ && context.follows_switchover) adopt_final_position(context);
+  // An active that has sent no packet has no final report. Otherwise that report is lost.
+  const bool may_have_sent_nothing =
+      is_reported_silent_ || abs(end_time - mapping_->anchor.time) < kMaxDelayAcrossTakeover;
+  local_.lacks_final_report = context.follows_switchover && local_.is_position_inherited && !may_have_sent_nothing;
   local_.digits.inherit_position(hot_.highest_sequence);
   disable_fast_path();
 }
@@ -112,6 +116,20 @@ SteadyState Stream::make_resume_state(StreamTime takeover_time) const {
   return state;
 }
 
+// The frames that the previous active passes on come in a burst, so the next one would confirm any copy as a restart.
+// The doubt outlasts a digit's commit and a new pin, both of which end the anchor.
+bool Stream::may_repeat_sent_audio(const InputPacket& packet, const Context& context) const {
+  if (!local_.lacks_final_report || packet.header.ssrc != mapping_->anchor.source_ssrc ||
+      packet.arrival_time >= context.predecessor_end_time + kMaxDelayAcrossTakeover) {
+    return false;
+  }
+  if (local_.is_anchor_unused) return subtract_serial(map_counters(packet.header).sequence, hot_.highest_sequence) <= 0;
+  const StreamTime takeover_time = context.predecessor_end_time + context.predecessor_clock_lead.value_or(0ms);
+  return local_.lacks_offsets ||
+         may_be_overtaken(make_resume_state(takeover_time), packet.header.timestamp + mapping_->anchor.timestamp_offset,
+                          takeover_time.count());
+}
+
 // For the first audio packet after a takeover, if it fits the anchor. Returns nullopt if it can replace the inherited
 // position. Otherwise the previous active may have sent higher counters, and the source needs a new anchor.
 std::optional<Verdict> Stream::check_first_audio(const InputPacket& packet, RtpCounters counters,
@@ -121,14 +139,6 @@ std::optional<Verdict> Stream::check_first_audio(const InputPacket& packet, RtpC
   // A stream with jitter usually resumes with its next packet.
   const bool is_late = may_be_overtaken(state, counters.timestamp, takeover_time.count());
   if (is_late && !context.follows_switchover) return restart_if_confirmed(packet, context);
-  // An active that has sent no packet has no final report. Otherwise that report is lost. The previous active's frames
-  // come in a burst, so the next one would confirm any copy.
-  const bool may_have_sent_nothing =
-      is_reported_silent_ || abs(takeover_time - mapping_->anchor.time) < kMaxDelayAcrossTakeover;
-  if (is_late && !may_have_sent_nothing &&
-      packet.arrival_time < context.predecessor_end_time + kMaxDelayAcrossTakeover) {
-    return Verdict::late_or_duplicate;
-  }
   if (is_late || subtract_serial(counters.timestamp, state.highest_timestamp) <= 0 ||
       may_have_stepped_back(state, counters.sequence - state.highest_sequence, counters.timestamp)) {
     return propose_anchor(packet.get_arrival(), packet.clock_rate, context);

@@ -13,6 +13,8 @@ constexpr std::int64_t kMaxPacketsPerKilosecond = 500'000;
 constexpr StreamTime kPeakLeadDecay = 1ms;
 // Keeps the 250 ms of the fast path within kMaxTimestampLag.
 constexpr StreamTime kMinPeakLead = -50ms;
+// SteadyState::short_step, relative to the expected step.
+using ShortStepRatio = std::ratio<7, 8>;
 
 }  // namespace
 
@@ -125,14 +127,22 @@ Checkpoint Stream::make_stopped_checkpoint(std::uint32_t sequence, StreamTime no
   return {now, sequence, mapping_->checkpoint.predict_timestamp(now), 0, get_clock_rate()};
 }
 
+// Per kilosecond: that of the signaled ptime, or of the source's own if that is shorter. Sequence numbers that advance
+// faster were skipped or used by a digit, and a successor must not assume that this has gone on during an outage.
+std::uint32_t Stream::get_max_packet_rate() const {
+  const std::int64_t source_rate = hot_.short_step == 0 ? 0
+                                                        : std::int64_t{hot_.clock_rate} * 1000 * ShortStepRatio::num /
+                                                              (hot_.short_step * ShortStepRatio::den);
+  return std::min(std::max<std::int64_t>(source_rate, 1'000'000 / parameters_.ptime_ms), kMaxPacketsPerKilosecond);
+}
+
 // The rate is the nominal one at first, and then the mean since the previous checkpoint.
 Checkpoint Stream::make_checkpoint(RtpCounters counters, StreamTime now) const {
   std::uint32_t rate = has_mapping() ? mapping_->checkpoint.packets_per_kilosecond : 1'000'000U / parameters_.ptime_ms;
   if (has_mapping() && now - mapping_->checkpoint.time >= kMinRateInterval && !local_.is_position_inherited) {
     const Checkpoint& previous = mapping_->checkpoint;
     const std::int64_t packet_count = subtract_serial(counters.sequence, previous.sequence);
-    rate =
-        std::clamp<std::int64_t>(packet_count * 1'000'000 / (now - previous.time).count(), 0, kMaxPacketsPerKilosecond);
+    rate = std::clamp<std::int64_t>(packet_count * 1'000'000 / (now - previous.time).count(), 0, get_max_packet_rate());
   }
   return {now, counters.sequence, counters.timestamp, rate, get_clock_rate()};
 }
@@ -174,6 +184,10 @@ void Stream::update_fast_path(StreamTime now) {
   if (local_.is_steady) open_steady_state(hot_, apply_position_limits(get_thresholds(now), now), now);
 }
 
+void Stream::expect_timestamp_step(std::uint32_t step) {
+  hot_.short_step = std::min<std::uint32_t>(step * ShortStepRatio::num / ShortStepRatio::den, kMaxShortStep);
+}
+
 void Stream::disable_fast_path() {
   local_.is_steady = false;
   hot_.sequence_limit = hot_.highest_sequence;
@@ -203,6 +217,7 @@ void Stream::import_steady_state(const SteadyState& state, const Context& contex
   hot_ = state;
   hot_.epoch = static_cast<std::uint16_t>(context.epoch);
   local_.is_steady = local_.has_sent_packet = true;
+  local_.lacks_final_report = false;
   inherit_octet_count(state.highest_sequence);
 }
 

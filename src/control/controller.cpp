@@ -256,7 +256,8 @@ void Controller::start_serving(TimePoint now) {
   advance_time(now);
   active_ = std::make_unique<ActiveState>(*this);
   active_->inherits_direct_calls = get_table().get_direct_call_count() > 0;
-  active_->outages.continue_group_time(assignment_);
+  if (const std::optional<GroupTime> end_time = active_->outages.continue_group_time(assignment_))
+    election_time_ = std::max(election_time_, now + (*end_time - state_.get_time()));
   state_.advance_revision(rules::get_first_revision(assignment_.epoch));
   active_->claims.apply_config(assignment_.feature_level);
   // Other groups learn of a grant or a revocation at its commit, and may have acknowledged a call that relies on it.
@@ -294,7 +295,7 @@ void Controller::advance_time(TimePoint now) {
 }
 
 void Controller::update_dataplane_role(TimePoint now) {
-  const bool may_forward = executor_ && replica_.is_established() &&
+  const bool may_forward = executor_ && replica_.is_established() && now >= election_time_ &&
                            active_->committed_revision >= active_->outages.get_activation_revision();
   dataplane::SetRole role{.is_active = may_forward, .epoch = assignment_.epoch};
   if (assignment_.switchover_phase == SwitchoverPhase::draining ||

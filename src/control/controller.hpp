@@ -158,6 +158,7 @@ class Controller {
   placement::HealthMonitor standby_health_{config_.engine_health};
   RepinWindow repin_window_;
   bool is_repin_batch_deferred_ = false;
+  // See SetRole::election_time. After a start from disk it can be in the future, and media then waits for it.
   TimePoint election_time_;
   // Of the last step that has loaded the journal.
   TimePoint load_time_ = TimePoint::min();

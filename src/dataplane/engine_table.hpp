@@ -24,6 +24,9 @@ class EngineTable {
   void set_drained_engines(const SetDrainedEngines& command) { drained_engines_ = command.engines; }
   std::size_t get_index_limit() const { return index_limit_; }
   const Engine& get_engine(EngineIndex index) const { return engines_[to_underlying(index)]; }
+  bool has_address(Ipv4Address address) const {
+    return address != Ipv4Address{} && std::ranges::count(engines_, address, &Engine::address) > 0;
+  }
 
   // Sends every engine a probe with the sequence number of the latest SendProbes.
   void send_probes();

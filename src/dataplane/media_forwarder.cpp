@@ -171,8 +171,7 @@ void MediaForwarder::map_payload_type(const Leg& leg, std::uint8_t* rtp) const {
 [[gnu::always_inline]] inline void MediaForwarder::forward_from_engine(const MediaFrame& frame, Leg& leg) {
   OutboundFlow& flow = leg.outbound;
   if (frame.pin_token != flow.pin_token || flow.pin_token == PinToken::none) [[unlikely]] {
-    if (!leg.inbound.is_opaque || frame.pin_token != leg.inbound.pin_token)
-      return context_.count_drop(DropReason::stale_pin);
+    if (!leg.inbound.is_opaque || frame.pin_token != leg.inbound.pin_token) return forward_from_earlier_pin(frame, leg);
     return has_expected_source(frame, flow) ? send_opaque_to_remote(frame, leg)
                                             : context_.count_drop(DropReason::wrong_source);
   }
@@ -232,6 +231,20 @@ void MediaForwarder::map_payload_type(const Leg& leg, std::uint8_t* rtp) const {
                        .pin_token = flow.pin_token,
                        .leg = packet.leg},
                       *packet.leg);
+}
+
+// Drops all but the end of the digit in progress, which was on its way when the call moved.
+[[gnu::noinline]] void MediaForwarder::forward_from_earlier_pin(const MediaFrame& frame, Leg& leg) {
+  const auto rtp = frame.kind == MediaKind::engine_rtp ? packet::parse_rtp(frame.media) : std::nullopt;
+  if (!rtp || leg.outbound.pin_token == PinToken::none || leg.outbound.remote_port == 0 ||
+      !leg.stream.ends_digit_of_earlier_pin(*rtp, frame.pin_token, context_.stream_context)) {
+    return context_.count_drop(DropReason::stale_pin);
+  }
+  const Ipv4Address source = frame.source.address;
+  if (source != context_.config.media_address && !engines_.has_address(source))
+    return context_.count_drop(DropReason::wrong_source);
+  if (const MacAddress* const next_hop = neighbors_.resolve_or_hold(leg.outbound.next_hop, frame.frame))
+    forward_irregular_rtp(frame, leg, *next_hop);
 }
 
 [[gnu::noinline]] void MediaForwarder::forward_irregular_rtp(const MediaFrame& frame, Leg& leg,

@@ -70,6 +70,7 @@ class MediaForwarder {
   bool is_late_from_peer(const MediaFrame& frame, const InboundFlow& flow, const packet::RtpHeader& header) const;
   void forward_from_remote(const MediaFrame& frame, Leg& leg);
   void forward_from_engine(const MediaFrame& frame, Leg& leg);
+  void forward_from_earlier_pin(const MediaFrame& frame, Leg& leg);
   bool drop_blocked_rtp(const MediaFrame& frame, Leg& leg);
   void record_rtp(const MediaFrame& frame, Leg& leg, const packet::RtpHeader& header) const;
   void forward_irregular_rtp(const MediaFrame& frame, Leg& leg, const MacAddress& next_hop);

@@ -129,5 +129,139 @@ TEST_F(ContinuingSourceTest, SwitchoverContinuesADigitAlthoughItsFirstAudioNeeds
   EXPECT_EQ(list_digits(), "1");
 }
 
+// The first engine has made three packets of two, so its sequence numbers lead those of the next source.
+TEST(ContinuingSource, DigitIsWholeIfTheNextPinHasLowerSequenceNumbers) {
+  for (int repin_index = 1; repin_index < 12; ++repin_index) {
+    StreamHarness harness;
+    Source source{Ssrc{1}, 1000, 5000};
+    harness.send_audio(source, 23);
+    harness.send_digit(source, 5, 0, repin_index - 1);
+    harness.repin_call();
+    source.sequence_number -= 50;
+    harness.send_digit(source, 5, repin_index);
+    harness.send_audio(source, 5);
+    EXPECT_EQ(harness.list_digits(), "5");
+    EXPECT_EQ(harness.output.size(), 23U + 12 + 5) << "repin_index=" << repin_index;
+    EXPECT_EQ(harness.find_violation(), "");
+  }
+}
+
+TEST(ContinuingSource, DigitIsWholeAcrossANewActiveAndANewPin) {
+  for (const bool is_switchover : {false, true}) {
+    for (const bool is_interleaved : {false, true}) {
+      for (int fault_index = 1; fault_index < 12; ++fault_index) {
+        SCOPED_TRACE(fmt::format("is_switchover={} is_interleaved={} fault_index={}", is_switchover, is_interleaved,
+                                 fault_index));
+        StreamHarness harness;
+        harness.context.reports_positions = true;
+        Source source{Ssrc{1}, 1000, 5000};
+        harness.send_audio(source, 23);
+        const StreamTime start_time = harness.context.now + 20ms;
+        for (int index = 0; index < 12; ++index) {
+          if (index == fault_index) {
+            is_switchover ? harness.switch_over() : harness.take_over();
+            harness.repin_call();
+          }
+          harness.advance_time(20ms);
+          if (is_interleaved && index > 0) harness.send_packet(source.make_audio(harness.context.now));
+          harness.send_packet(source.make_event(5, start_time, index));
+        }
+        harness.send_audio(source, 5);
+        EXPECT_EQ(harness.list_digits(), "5");
+        EXPECT_EQ(
+            std::ranges::count_if(harness.output, [](const TestPacket& packet) { return packet.event.has_value(); }),
+            12);
+        EXPECT_EQ(harness.find_violation(), "");
+      }
+    }
+  }
+}
+
+TEST_F(ContinuingSourceTest, DigitIsNotDoubledByANewActiveAndAnEngineWithOtherTimestamps) {
+  send_digit(source, 5, 0, 3);
+  take_over();
+  repin_call();
+  source.timestamp_origin -= 8000;
+  send_digit(source, 5, 4);
+  send_audio(source, 5);
+  EXPECT_EQ(list_digits(), "5");
+}
+
+// The call moves onto an engine for the played digits, and is direct again while the key is still held.
+TEST_F(ContinuingSourceTest, DigitThatTwoPlayedOnesHaveInterruptedIsHeardOnce) {
+  const StreamTime start_time = context.now + 20ms;
+  const auto send_held_key = [&](int index) {
+    advance_time(20ms);
+    TestPacket packet = source.make_event(7, start_time, std::min(index, 1));
+    packet.event->duration = to_ticks(context.now - start_time + 20ms, 8000);
+    send_packet(packet);
+  };
+  for (int index = 0; index < 5; ++index) send_held_key(index);
+  repin_call();
+  Source player{Ssrc{2}, 7, 8};
+  for (const std::uint8_t code : {1, 2}) send_digit(player, code);
+  repin_call();
+  source.sequence_number += 24;
+  for (int index = 5; index < 10; ++index) send_held_key(index);
+  send_audio(source, 5);
+  send_digit(source, 7);
+  EXPECT_EQ(list_digits(), "7127");
+}
+
+TEST_F(ContinuingSourceTest, OnlyTheEndOfTheDigitInProgressIsAcceptedUnderThePreviousPin) {
+  const PinToken previous_pin = parameters.pin_token;
+  const StreamTime start_time = context.now + 20ms;
+  const auto is_accepted = [&](const TestPacket& packet, PinToken pin_token) {
+    std::array<std::uint8_t, packet::kTelephoneEventSize> payload{};
+    packet::write_telephone_event(payload.data(), *packet.event);
+    return stream.ends_digit_of_earlier_pin({packet.header, payload}, pin_token, context);
+  };
+  send_digit(source, 5, 0, 7);
+  repin_call();
+  EXPECT_FALSE(is_accepted(source.make_event(5, start_time, 8), previous_pin));
+  const TestPacket end = source.make_event(5, start_time, 9);
+  EXPECT_TRUE(is_accepted(end, previous_pin));
+  for (const PinToken pin_token : {PinToken::none, PinToken{77}}) EXPECT_FALSE(is_accepted(end, pin_token));
+  EXPECT_FALSE(is_accepted(source.make_event(6, start_time, 9), previous_pin));
+  advance_time(kStartTimeTolerance);
+  EXPECT_FALSE(is_accepted(end, previous_pin));
+}
+
+// The final report is lost, and the previous active passes on late copies of two packets that it has sent.
+TEST_F(ContinuingSourceTest, CopyOfADigitsPacketAdmitsNoCopyOfAudioAfterASwitchover) {
+  const StreamTime start_time = context.now + 20ms;
+  for (int index = 0; index < 3; ++index) send_interleaved_event(start_time, index);
+  Source copies = source;
+  const StreamTime copy_time = context.now + 20ms;
+  for (int index = 3; index < 5; ++index) send_interleaved_event(start_time, index);
+  advance_time(25ms);
+  take_over();
+  context.follows_switchover = true;
+  const auto count_audio_packets = [&] {
+    return std::ranges::count_if(output, [](const TestPacket& packet) { return !packet.event; });
+  };
+  const std::ptrdiff_t initial_count = count_audio_packets();
+  send_packet(copies.make_event(1, start_time, 3));
+  send_packet(copies.make_audio(copy_time));
+  advance_time(15ms);
+  EXPECT_EQ(count_audio_packets(), initial_count);
+  source.sequence_number += 2;
+  send_audio(source, 5);
+  EXPECT_EQ(count_audio_packets(), initial_count + 5);
+}
+
+TEST_F(ContinuingSourceTest, CopyFromAStoppedClockIsNotSentAfterASwitchoverWithoutAFinalReport) {
+  const StreamTime stop_time = context.now;
+  TestPacket packet;
+  for (int count = 0; count < 30; ++count) {
+    advance_time(20ms);
+    send_packet(packet = source.make_audio(stop_time));
+  }
+  advance_time(5ms);
+  take_over();
+  context.follows_switchover = true;
+  EXPECT_EQ(send_packet(packet), Verdict::late_or_duplicate);
+}
+
 }  // namespace
 }  // namespace pomona::continuity

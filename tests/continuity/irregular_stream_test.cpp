@@ -96,6 +96,78 @@ TEST_F(IrregularStreamTest, SourceChangeAfterASlowClockIsNoGapOf100Milliseconds)
   }
 }
 
+// The first packet follows the leg's creation at once, so that interval says nothing about the source's ptime.
+TEST(IrregularStream, ChangeOfTheClockRateJustAfterASetupWithASlowClockIsNoGap) {
+  for (const bool reports_positions : {false, true}) {
+    for (int packet_count = 1; packet_count < 10; ++packet_count) {
+      StreamHarness harness;
+      harness.context.reports_positions = reports_positions;
+      harness.parameters.payload_types.add_payload_type(96, {16000, false});
+      harness.stream.set_parameters(harness.parameters);
+      harness.install_initial_mapping();
+      Source source{Ssrc{1}, 100, 1000, 8000 / 6};
+      harness.send_audio(source, 1, 1ms);
+      harness.send_audio(source, packet_count - 1);
+      harness.advance_time(20ms);
+      TestPacket packet = source.make_audio(harness.context.now);
+      packet.header.payload_type = 96;
+      harness.send_packet(packet);
+      ASSERT_EQ(harness.output.size(), packet_count + 1);
+      for (std::size_t index = 1; index < harness.output.size(); ++index)
+        EXPECT_LE(harness.get_timestamp_step(index), 2 * 160) << "packet_count=" << packet_count << " index=" << index;
+    }
+  }
+}
+
+TEST_F(IrregularStreamTest, CopyThatArrivesWhileASlowClockIsCorrectedIsNoRestart) {
+  source.clock_rate = 4000;
+  send_audio(source, 1);
+  commits_at_once = false;
+  TestPacket sent_packet;
+  TestPacket packet;
+  for (Verdict verdict = Verdict::forward; verdict == Verdict::forward;) {
+    advance_time(20ms);
+    sent_packet = std::exchange(packet, source.make_audio(context.now));
+    verdict = send_packet(packet);
+  }
+  const std::size_t packet_count = output.size();
+  // The anchor stays unused.
+  expire_held_packets();
+  commits_at_once = true;
+  advance_time(1ms);
+  EXPECT_EQ(send_packet(sent_packet), Verdict::late_or_duplicate);
+  expect_no_loss(packet_count);
+}
+
+// A successor extrapolates the checkpoint's rate over the outage.
+TEST(IrregularStream, SkippedSequenceNumbersDoNotRaiseTheStepAfterAnOutage) {
+  for (const int skipped_count : {300, 900}) {
+    for (const StreamTime outage : {100ms, 4700ms, 70'000ms}) {
+      StreamHarness harness;
+      harness.context.reports_positions = true;
+      Source source{Ssrc{1}, 100, 1000};
+      harness.send_audio(source, 60);
+      source.sequence_number += skipped_count;
+      harness.send_audio(source, 15);
+      harness.context.now += outage;
+      harness.take_over();
+      harness.repin_call();
+      source = {Ssrc{2}, 7, 8};
+      harness.send_audio(source, 1, 50ms);
+      ASSERT_EQ(harness.output.size(), 76U);
+      EXPECT_LE(harness.get_sequence_step(75), outage == 100ms ? 25 : 950 + outage / 20ms)
+          << "outage=" << outage.count();
+    }
+  }
+}
+
+TEST_F(IrregularStreamTest, SourceWithHalfTheSignaledPtimeNeedsNoFurtherCheckpoints) {
+  send_audio(source, 2000, 10ms);
+  const int initial_count = commit_count;
+  send_audio(source, 6000, 10ms);
+  EXPECT_EQ(commit_count, initial_count);
+}
+
 TEST_F(IrregularStreamTest, FastClockIsRecognizedAtItsSecondCorrection) {
   send_audio(source, 1);
   for (int index = 0; index < 100; ++index) {

@@ -76,10 +76,7 @@ TEST_P(LongDigitTest, WrappingDurationStartsNoDigitAcrossATakeover) {
   source.clock_rate = 48000;
   send_long_digit(0, [&] { take_over(); });
   EXPECT_EQ(count_digits(), 1);
-  // The packet that wraps looks like the start of a digit, so a relay that begins with it shortens the digit.
-  if (GetParam() != kWrapIndex) {
-    EXPECT_EQ(count_end_packets(), 1);
-  }
+  EXPECT_EQ(count_end_packets(), 1);
 }
 
 TEST_P(LongDigitTest, WrappingDurationStartsNoDigitAcrossARepin) {
@@ -108,13 +105,6 @@ INSTANTIATE_TEST_SUITE_P(FaultIndexes, LongDigitTest,
                          testing::Values(kNever, 20, kWrapIndex - 1, kWrapIndex, kWrapIndex + 1, 90));
 
 class LongDigitTakeoverTest : public LongDigitTest {};
-
-TEST_P(LongDigitTakeoverTest, TakeoverAtTheWrapAtWorstShortensTheDigit) {
-  source.clock_rate = 48000;
-  send_long_digit(0, [&] { take_over(); });
-  EXPECT_EQ(count_digits(), 1);
-  EXPECT_GE(output.size(), 10U + kWrapIndex + 10);
-}
 
 TEST_P(LongDigitTakeoverTest, MissingEndOfASegmentAddsNoMarkerAfterATakeover) {
   source.clock_rate = 48000;

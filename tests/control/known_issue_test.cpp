@@ -149,32 +149,6 @@ TEST_F(GroupIssueTest, KnownIssueSuccessorThatShutsDownDuringASwitchoverLosesPac
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(scheduler.advance_time(1s)), "lost");
 }
 
-class DigitIssueTest : public GroupIssueTest {
- protected:
-  DigitIssueTest() : GroupIssueTest({.engine_capacities = {300, 300}, .has_mixed_media = true}) {}
-
-  // Returns the number of packets of digits that the active has dropped so far.
-  std::uint64_t move_all_calls() {
-    for (const CallNumber number : border.list_live_calls()) border.move_call(number, [](const Response&) {});
-    scheduler.advance_time(500ms);
-    const dataplane::Counters counters = cluster.get_relay(cluster.get_active_host()).get_dataplane_counters();
-    return counters.get_drop_count(dataplane::DropReason::repeated_digit);
-  }
-};
-
-// A drain waits until the successor knows each stream's digits, and a move does not.
-TEST_F(DigitIssueTest, KnownIssueMoveJustAfterASwitchoverDropsADigit) {
-  environment.changes_source_during_digits = false;
-  for (int count = 0; count < 100; ++count)
-    ASSERT_EQ(start_call(border.describe_bridge(Signaling::http)).outcome, Outcome::ok);
-  scheduler.advance_time(500ms);
-  ASSERT_EQ(move_all_calls(), 0U);
-  ASSERT_EQ(move_all_calls(), 0U);
-  ASSERT_NO_FATAL_FAILURE(switch_over());
-  const std::uint64_t drop_count = move_all_calls();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0U), "drop_count");
-}
-
 class EnginelessIssueTest : public GroupIssueTest {
  protected:
   EnginelessIssueTest() : GroupIssueTest({.engine_capacities = {}}) {}

@@ -479,6 +479,20 @@ TEST_F(RecoveryTest, GroupTimeDoesNotStepBackWithTheWallClock) {
   EXPECT_EQ(get_active().clock, clock);
 }
 
+// Each step of the group time would add to the timestamp step of a stream that has been silent since the first.
+TEST_F(RecoveryTest, QuickStartsFromDiskKeepTheGroupTimeAndDelayTheMedia) {
+  advance_time(10s);
+  const GroupClock clock = get_active().clock;
+  for (int count = 0; count < 3; ++count) {
+    const GroupTime entry_time = get_table().get_entry_time();
+    advance_time(20ms);
+    lose_power();
+    EXPECT_EQ(get_active().clock, clock);
+    EXPECT_GE(clock.to_group_time(get_active().role.election_time), entry_time + OutageMonitor::kMaxUnloggedTime);
+    EXPECT_GE(now, get_active().role.election_time);
+  }
+}
+
 TEST_F(RecoveryTest, WallClockThatIsFarAheadEndsNoTombstoneAndCountsAsALongOutage) {
   create_call(describe_held_call("held", 2000), 0);
   ASSERT_EQ(execute_request(DeleteCall{"a"}).outcome, Outcome::ok);

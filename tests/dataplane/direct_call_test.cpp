@@ -90,6 +90,32 @@ TEST_P(DirectCallTest, AcceptsOnlyTheSignaledSourceAndNoTunnelFrameFromTheNetwor
   EXPECT_EQ(get_drop_count(DropReason::wrong_source), 2U);
 }
 
+// The sender's three end packets leave together, so no later one reaches the new route.
+TEST_P(DirectCallTest, MoveOffAnEngineKeepsTheEndPacketsThatAreOnTheirWay) {
+  callee.payload_types.add_payload_type(101, {8000, true});
+  SetLeg pinned = callee;
+  pinned.peer.reset();
+  pinned.pin_token = PinToken{78};
+  submit_command(pinned);
+  const auto make_event = [&](std::uint16_t index, bool is_end) {
+    Frame payload(packet::kTelephoneEventSize);
+    packet::write_telephone_event(payload.data(), {5, is_end, 10, static_cast<std::uint16_t>(is_end ? 320 : 160)});
+    return test::make_rtp({!is_end, 101, index, 160, Ssrc{9}}, payload);
+  };
+  receive_frame(make_engine_frame(pinned, test::make_rtp({false, 0, 0, 0, Ssrc{9}}, Frame(160))));
+  advance_time(20ms);
+  receive_frame(make_engine_frame(pinned, make_event(1, false)));
+  advance_time(20ms);
+  submit_legs();
+  receive_frame(make_engine_frame(pinned, make_event(2, true), kBorder));
+  ASSERT_THAT(sent.to_remote, SizeIs(2));
+  for (const std::uint16_t index : {2, 3, 4}) receive_frame(make_engine_frame(pinned, make_event(index, true)));
+  receive_frame(make_engine_frame(pinned, test::make_rtp({false, 0, 5, 480, Ssrc{9}}, Frame(160))));
+  advance_time(20ms);
+  ASSERT_THAT(sent.to_remote, SizeIs(5));
+  EXPECT_EQ(sent.to_remote[4].get_rtp_header().timestamp, sent.to_remote[1].get_rtp_header().timestamp);
+}
+
 TEST_P(DirectCallTest, RenumbersAudioAndDigits) {
   caller.remote_payload_types.add_payload_type(101, {8000, true});
   callee.payload_types.add_payload_type(96, {8000, true});

@@ -4,16 +4,23 @@ namespace pomona::control {
 
 // After a reboot, the wall clock supplies the duration of the outage. A wrong one must not make a stream's counters
 // step back or wrap around, or end the tombstones.
-void OutageMonitor::continue_group_time(const failover::Assignment& assignment) {
+std::optional<GroupTime> OutageMonitor::continue_group_time(const failover::Assignment& assignment) {
   // At 100 packets per second, the step of the sequence numbers stays below 2^15.
   constexpr GroupTime kMaxPlausibleOutage = 5min;
   const rules::RuleTable& table = state_.get_table();
-  if (!assignment.may_lack_commits) return state_.continue_group_time(0s, GroupTime::max());
+  if (!assignment.may_lack_commits) {
+    state_.continue_group_time(0s, GroupTime::max());
+    return std::nullopt;
+  }
   // A log that lacks changes may have ended long before the outage began.
   const GroupTime max_outage = assignment.may_lack_changes ? GroupTime::max() : kMaxPlausibleOutage;
   const GroupTime outage = state_.get_time() - table.get_entry_time();
   is_outage_duration_unknown_ = outage < -kMaxUnloggedTime || outage > max_outage;
-  state_.continue_group_time(table.get_call_count() > 0 ? kMaxUnloggedTime : 0s, max_outage);
+  const GroupTime unlogged_time = table.get_call_count() > 0 ? kMaxUnloggedTime : 0s;
+  const GroupTime end_time = table.get_entry_time() + unlogged_time;
+  // A clock that may be right stays. Each step of it would add to the next step of a silent stream's timestamps.
+  state_.continue_group_time(is_outage_duration_unknown_ ? unlogged_time : 0s, max_outage);
+  return end_time;
 }
 
 void OutageMonitor::begin_epoch(bool has_lost_changes, FeatureLevel feature_level) {

@@ -16,8 +16,9 @@ class OutageMonitor {
 
   OutageMonitor(const Config& config, ReplicatedTable& state) : config_(config), state_(state) {}
 
-  // Call it once, before the epoch's first command. No entry then has an earlier time than its predecessor.
-  void continue_group_time(const failover::Assignment& assignment);
+  // Call it once, before the epoch's first command. No entry then has an earlier time than its predecessor. After a
+  // start from disk, returns the group time until which the previous active may have sent media.
+  std::optional<GroupTime> continue_group_time(const failover::Assignment& assignment);
   // Call it once, before finish_round. With `has_lost_changes`, every leg waits.
   void begin_epoch(bool has_lost_changes, FeatureLevel feature_level);
   void finish_round(bool has_lease);
