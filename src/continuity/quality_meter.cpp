@@ -13,6 +13,12 @@ using ReportDelay = std::chrono::duration<std::int64_t, std::ratio<1, 65536>>;
 // An SBC that rounds its DLSR up to its timer's resolution yields a slightly negative round trip.
 constexpr Duration kMinRoundTrip = -20ms;
 constexpr Duration kMaxRoundTrip = 10s;
+// With the round trip, the longest time from sending a packet to receiving a report that does not include it yet.
+constexpr Duration kMaxReportDelay = 200ms;
+
+std::uint32_t count_received_packets(const ReceiverReport& report) {
+  return report.expected_packet_count - report.lost_packet_count;
+}
 
 // Approximates the report's loss of R factor (ITU-T G.107), which only orders the reports of one leg.
 float estimate_impairment(const ReportSample& sample) { return 250 * sample.loss_fraction + sample.jitter_ms / 20; }
@@ -20,9 +26,10 @@ float estimate_impairment(const ReportSample& sample) { return 250 * sample.loss
 }  // namespace
 
 bool QualityMeter::sample_reception(const ReceptionStatistics& received, std::uint32_t clock_rate, GroupTime now) {
+  const bool is_first_call = quality_.start_time_s == 0;
   advance_time(now);
   if (std::exchange(sampled_packet_count_, received.packet_count) == received.packet_count || !received.has_source)
-    return false;
+    return is_first_call;
   quality_.remote_ssrc = Ssrc{received.ssrc};
   quality_.jitter_ms.add_sample(static_cast<float>(get_jitter_ms(received, clock_rate)));
   return quality_.jitter_ms.count == 1;
@@ -33,15 +40,39 @@ void QualityMeter::record_received_rtcp(const packet::RtcpCompound& compound, st
   const std::uint32_t elapsed_s = advance_time(now);
   ++quality_.rtcp_packet_count;
   quality_.rtcp_byte_count += size;
-  const Bytes block = output ? update_receiver_report(receiver_report_, compound, ssrc, *output) : Bytes{};
-  if (block.empty()) return;
-  const ReportSample sample{elapsed_s, static_cast<float>(block[4]) / 256, receiver_report_.jitter_ms};
+  if (!output) return;
+  const ReceiverReport previous = receiver_report_;
+  const Bytes block = update_receiver_report(receiver_report_, compound, ssrc, *output);
+  const packet::RtcpPacket first_part = *compound.begin();
+  const auto reporter_ssrc =
+      first_part.is_report() ? std::optional(load_big_endian<Ssrc>(first_part.body.data())) : std::nullopt;
+  // A report has no block about a source that was not heard since the previous one (RFC 3550 section 6.4).
+  if (block.empty() && (!reporter_ssrc || reporter_ssrc != reporter_ssrc_ || first_part.count > 0)) return;
+  reporter_ssrc_ = reporter_ssrc;
+  const bool has_overdue_packets = previous.expected_packet_count > 0 &&
+                                   count_received_packets(receiver_report_) == count_received_packets(previous) &&
+                                   add_overdue_packets(*output);
+  if (block.empty() && !has_overdue_packets) return;
+  const float loss_fraction = has_overdue_packets ? 1 : static_cast<float>(block[4]) / 256;
+  const ReportSample sample{elapsed_s, loss_fraction, receiver_report_.jitter_ms};
   const bool is_first = quality_.reported_jitter_ms.count == 0;
   const float impairment = estimate_impairment(sample);
   if (is_first || impairment > estimate_impairment(quality_.worst_report)) quality_.worst_report = sample;
   if (is_first || impairment < estimate_impairment(quality_.best_report)) quality_.best_report = sample;
   quality_.reported_jitter_ms.add_sample(sample.jitter_ms);
-  record_round_trip(block, now);
+  if (!block.empty()) record_round_trip(block, now);
+}
+
+// An SBC counts no loss after the highest packet that it has received, so its own counts hide one-way audio.
+bool QualityMeter::add_overdue_packets(const OutputView& output) {
+  const auto max_delay = kMaxReportDelay + 1ms * static_cast<std::int64_t>(quality_.round_trip_ms.maximum);
+  const std::int64_t overdue_count = std::int64_t{output.highest_sequence + 1 - output.initial_sequence} -
+                                     receiver_report_.expected_packet_count -
+                                     max_delay * output.packets_per_second / 1s;
+  if (output.packets_per_second == 0 || overdue_count <= 0) return false;
+  receiver_report_.expected_packet_count += overdue_count;
+  receiver_report_.lost_packet_count += overdue_count;
+  return true;
 }
 
 void QualityMeter::record_sent_rtcp(Bytes compound, GroupTime now) {

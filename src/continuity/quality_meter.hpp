@@ -12,7 +12,7 @@ class QualityMeter {
   const LegQuality& get_quality() const { return quality_; }
   const ReceiverReport& get_receiver_report() const { return receiver_report_; }
 
-  // Call it once per second. Returns true for the leg's first sample of jitter.
+  // Call it once per second. Returns true at the start of the measurement, and for the first sample of jitter.
   bool sample_reception(const ReceptionStatistics& received, std::uint32_t clock_rate, GroupTime now);
   // `compound` is from the SBC, and has `size` bytes. `ssrc` is the leg's, and `output` the stream to the SBC.
   void record_received_rtcp(const packet::RtcpCompound& compound, std::size_t size, Ssrc ssrc,
@@ -31,10 +31,14 @@ class QualityMeter {
 
   // Returns the seconds since the start of the measurement, which it starts if necessary.
   std::uint32_t advance_time(GroupTime now);
+  // For an SBC that has received nothing since its previous report. Returns whether it should have.
+  bool add_overdue_packets(const OutputView& output);
   void record_round_trip(Bytes report_block, GroupTime now);
 
   LegQuality quality_;
   ReceiverReport receiver_report_;
+  // The sender of the latest report block about the leg.
+  std::optional<Ssrc> reporter_ssrc_;
   std::uint32_t sampled_packet_count_ = 0;
   // Newest first. The SBC's report may cross the newest one.
   std::array<SenderReport, 2> sender_reports_{};

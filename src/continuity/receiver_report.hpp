@@ -7,7 +7,8 @@
 namespace pomona::continuity {
 
 struct ReceiverReport {
-  // From the stream's first packet to the highest one that the SBC had received. 0 if there is no report.
+  // From the stream's first packet to the highest one that the SBC had received, or should have if it has stopped
+  // receiving. 0 if there is no report.
   std::uint32_t expected_packet_count = 0;
   // At most expected_packet_count.
   std::uint32_t lost_packet_count = 0;

@@ -21,15 +21,18 @@ struct ReceptionStatistics {
   bool has_source;
 };
 
+[[gnu::always_inline]] inline uint32_t to_arrival_ticks(uint64_t time_us, uint32_t clock_rate) {
+  return time_us * clock_rate / 1'000'000;
+}
+
 // `size` includes the RTP header. The timestamp of an RFC 4733 event says nothing about jitter.
 [[gnu::always_inline]] inline void record_reception(ReceptionStatistics& statistics, const SteadyPacket& packet,
-                                                    uint32_t size, uint32_t arrival_ticks, bool is_event) {
+                                                    uint32_t size, uint64_t arrival_time_us, uint32_t clock_rate,
+                                                    bool is_event) {
   constexpr int kMaxDropout = 3000;
   constexpr int kMaxMisorder = 100;
-  // Keeps scaled_jitter from overflowing when the timestamp jumps.
-  constexpr uint32_t kMaxTransitDifference = 1 << 20;
 
-  const uint32_t transit = arrival_ticks - packet.timestamp;
+  const uint32_t transit = to_arrival_ticks(arrival_time_us, clock_rate) - packet.timestamp;
   const auto step = static_cast<int16_t>(packet.sequence_number - statistics.highest_sequence);
   if (packet.ssrc != statistics.ssrc || !statistics.has_source || step >= kMaxDropout || step <= -kMaxMisorder)
       [[unlikely]] {
@@ -48,13 +51,11 @@ struct ReceptionStatistics {
   if (is_event) return;
   uint32_t difference = transit - statistics.transit;
   if (static_cast<int32_t>(difference) < 0) difference = -difference;
-  if (difference > kMaxTransitDifference) difference = kMaxTransitDifference;
-  statistics.scaled_jitter += difference - (statistics.scaled_jitter + kJitterScale / 2) / kJitterScale;
   statistics.transit = transit;
-}
-
-[[gnu::always_inline]] inline uint32_t to_arrival_ticks(uint64_t time_us, uint32_t clock_rate) {
-  return time_us * clock_rate / 1'000'000;
+  // Over 500 ms are a jump of the timestamps, another clock rate, or another origin of `arrival_time_us`.
+  if (difference > clock_rate / 2) [[unlikely]]
+    return;
+  statistics.scaled_jitter += difference - (statistics.scaled_jitter + kJitterScale / 2) / kJitterScale;
 }
 
 }  // namespace pomona::continuity

@@ -69,6 +69,8 @@ struct OutputView {
   std::uint32_t initial_sequence = 0;
   std::uint32_t highest_sequence = 0;
   std::uint32_t clock_rate = 0;
+  // 0 while highest_sequence is only a bound.
+  std::uint32_t packets_per_second = 0;
 };
 
 class Stream {

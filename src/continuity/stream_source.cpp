@@ -23,7 +23,8 @@ std::optional<SourceView> Stream::find_source(const Context& context) {
 std::optional<OutputView> Stream::find_output(const Context& context) {
   enter_epoch(context);
   if (!has_mapping()) return std::nullopt;
-  return OutputView{mapping_->initial_sequence, hot_.highest_sequence, get_clock_rate()};
+  return OutputView{mapping_->initial_sequence, hot_.highest_sequence, get_clock_rate(),
+                    local_.has_sent_packet ? mapping_->max_packets_per_second : 0U};
 }
 
 // Starts counting after the packet with `sequence`, unless this relay already counts.

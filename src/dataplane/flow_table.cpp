@@ -10,6 +10,8 @@ bool Leg::select_audio_type(std::uint8_t payload_type) {
   const auto [clock_rate, is_event] = remote_payload_types.get_class(payload_type);
   if (is_event) return false;
   inbound.payload_type = payload_type;
+  std::uint32_t& jitter = inbound.statistics.scaled_jitter;
+  if (clock_rate != inbound.clock_rate) jitter = std::uint64_t{jitter} * clock_rate / std::max(inbound.clock_rate, 1U);
   inbound.clock_rate = clock_rate;
   return true;
 }

@@ -34,7 +34,9 @@ void LegManager::set_leg(const SetLeg& command) {
   leg.idle_timeout_s = command.idle_timeout_s;
   leg.inbound = {.pin_token = command.pin_token,
                  .remote_address = remote.address,
-                 .clock_rate = command.remote_payload_types.get_default_clock_rate(),
+                 .clock_rate = leg.inbound.statistics.has_source
+                                   ? leg.inbound.clock_rate
+                                   : command.remote_payload_types.get_default_clock_rate(),
                  .remote_port = remote.port,
                  .engine = engine,
                  .target_slot = peer ? peer->slot : command.first_slot,

@@ -91,7 +91,7 @@ bool is_event_type(const Leg& leg, port::Direction direction, std::uint8_t paylo
   InboundFlow& flow = leg.inbound;
   const bool is_event = header.payload_type != flow.payload_type && !leg.select_audio_type(header.payload_type);
   record_reception(flow.statistics, {to_underlying(header.ssrc), header.timestamp, header.sequence_number},
-                   frame.media.size(), continuity::to_arrival_ticks(arrival_time_us_, flow.clock_rate), is_event);
+                   frame.media.size(), arrival_time_us_, flow.clock_rate, is_event);
 }
 
 void MediaForwarder::send_to_peer_leg(const MediaFrame& frame) {
@@ -160,7 +160,11 @@ void MediaForwarder::map_payload_type(const Leg& leg, std::uint8_t* rtp) const {
     return send_to_peer_leg(frame);
   }
   const MacAddress* const next_hop = resolve_engine(frame, flow);
-  if (next_hop == nullptr) return;
+  if (next_hop == nullptr) [[unlikely]] {
+    // The SBC's path has not lost it. A held frame is counted when it is released.
+    if (flow.pin_token == PinToken::none) record_rtp(frame, leg, rtp->header);
+    return;
+  }
   if (repin_hold_.has_engine(flow.engine)) [[unlikely]] {
     if (repin_hold_.hold_frame(leg, frame.frame)) return;
   }
@@ -235,8 +239,9 @@ void MediaForwarder::map_payload_type(const Leg& leg, std::uint8_t* rtp) const {
 
 // Drops all but the end of the digit in progress, which was on its way when the call moved.
 [[gnu::noinline]] void MediaForwarder::forward_from_earlier_pin(const MediaFrame& frame, Leg& leg) {
-  const auto rtp = frame.kind == MediaKind::engine_rtp ? packet::parse_rtp(frame.media) : std::nullopt;
-  if (!rtp || leg.outbound.pin_token == PinToken::none || leg.outbound.remote_port == 0 ||
+  const auto rtp = packet::parse_rtp(frame.media);
+  if (frame.kind != MediaKind::engine_rtp || !rtp || leg.outbound.pin_token == PinToken::none ||
+      leg.outbound.remote_port == 0 ||
       !leg.stream.ends_digit_of_earlier_pin(*rtp, frame.pin_token, context_.stream_context)) {
     return context_.count_drop(DropReason::stale_pin);
   }

@@ -9,7 +9,7 @@ void count_datagram(continuity::ReceptionStatistics& statistics, Bytes datagram)
   if (const auto rtp = packet::parse_rtp(datagram)) {
     const packet::RtpHeader& header = rtp->header;
     return record_reception(statistics, {to_underlying(header.ssrc), header.timestamp, header.sequence_number},
-                            datagram.size(), 0, /*is_event=*/true);
+                            datagram.size(), 0, 0, /*is_event=*/true);
   }
   statistics.has_source = false;
   ++statistics.packet_count;

@@ -328,8 +328,7 @@ inline void record_arrival(const Pass& pass, const MediaPacket& packet, uint64_t
   KernelLeg& leg = *pass.leg;
   leg.source_mac = source_mac;
   const uint64_t arrival_time_us = (pass.now_ns - pass.worker->activation_time_ns) / 1000;
-  record_reception(leg.statistics, packet.fields, packet.size,
-                   continuity::to_arrival_ticks(arrival_time_us, leg.clock_rate), false);
+  record_reception(leg.statistics, packet.fields, packet.size, arrival_time_us, leg.clock_rate, false);
 }
 
 inline xdp_action forward_to_engine(const Pass& pass, Config& config, MediaPacket& packet) {

@@ -214,8 +214,10 @@ std::string format_record(const CompletedCall& completed, const proto::Call& cal
   json.add_string("end_time", format_time(end_time));
   json.add_integer("duration_ms", duration / 1ms);
   json.add_string("cause", get_cause_name(end.cause));
-  const GroupTime measurement_time = legs[0].statistics ? legs[0].statistics->quality.start_time_s * 1s : 0s;
-  if (measurement_time > end.creation_time + kMaxMeasurementDelay) {
+  // A measurement that no sweep has started yet began less than a second ago.
+  const std::uint32_t start_time_s = legs[0].statistics ? legs[0].statistics->quality.start_time_s : 0;
+  const GroupTime measurement_time = start_time_s != 0 ? start_time_s * 1s : end.end_time;
+  if (legs[0].statistics && measurement_time > end.creation_time + kMaxMeasurementDelay) {
     json.add_string("measured_since", format_time(group_time_origin + measurement_time));
   }
   json.add_string("priority", call.is_emergency() ? "emergency" : "normal");

@@ -72,6 +72,16 @@ TEST(RecordJson, SaysWhatIsUnknown) {
   }
 }
 
+// A restarted relay has these statistics until its first sweep of the leg.
+TEST(RecordJson, CallThatEndsJustAfterARestartOfAllRelaysIsMeasuredSinceItsEnd) {
+  CompletedCall completed = complete_call(make_ended_call(make_example_call("a")));
+  completed.legs[0].statistics = dataplane::LegStatistics{};
+  const json::value record = parse_record(completed);
+  EXPECT_EQ(record.at("measured_since"), record.at("end_time"));
+  completed.end.creation_time = completed.end.end_time - 1s;
+  EXPECT_FALSE(parse_record(completed).as_object().contains("measured_since"));
+}
+
 TEST(Mos, FollowsTheEModel) {
   proto::Leg leg;
   // G.107 gives 4.41 for its defaults, 3.60 for an R factor of 70 and 2.58 for one of 50.
