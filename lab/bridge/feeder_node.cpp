@@ -14,6 +14,8 @@ namespace {
 
 // Like interrupt moderation. A partial batch costs nearly as much to feed as a full one.
 constexpr Duration kPollInterval = 700us;
+// A real-time thread that never sleeps stops its CPU's kernel workers for up to 1 s, and with them the voters' syncs.
+constexpr Duration kMinSleep = 50us;
 constexpr std::uint32_t kTimingInterval = 8;
 
 // Connects a relay's veth to its port on the segment.
@@ -75,7 +77,7 @@ class FeederNode final : public Node {
         }
         queue.flush_frames();
       }
-      std::this_thread::sleep_until(start_time + kPollInterval);
+      std::this_thread::sleep_until(std::max(start_time + kPollInterval, Clock::now() + kMinSleep));
     }
   }
 
