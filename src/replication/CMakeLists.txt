@@ -1,1 +1,1 @@
-pomona_add_library(pomona_replication pomona_failover pomona_replication_proto)
+pomona_add_library(pomona_replication pomona_failover pomona_replication_proto PkgConfig::zstd)

@@ -14,6 +14,8 @@ struct JournalConfig {
   std::string scope;
   // Such as the number of slots. The state of a file with a lower capacity is loaded, but under a new identifier.
   std::uint64_t capacity = 0;
+  // The state machine also restores a chunk in the form of compress_chunk.
+  bool accepts_compressed_chunks = false;
   // A new snapshot is due once the entries exceed both this size and half of the last snapshot.
   std::size_t min_compaction_size = std::size_t{2} << 20;
   // These two bound the share of the thread's time that compaction takes.

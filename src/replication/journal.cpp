@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "replication/chunk_compression.hpp"
+
 namespace pomona::replication {
 namespace {
 
@@ -18,7 +20,8 @@ JournalConfig make_journal_config(const VirtualEndpointSpace& virtual_endpoints)
   return {
       .scope = fmt::format("first_address={} first_port={} port_count={}", to_string(virtual_endpoints.first_address),
                            virtual_endpoints.first_port, virtual_endpoints.port_count),
-      .capacity = virtual_endpoints.get_slot_count()};
+      .capacity = virtual_endpoints.get_slot_count(),
+      .accepts_compressed_chunks = true};
 }
 
 std::optional<LogIndex> Journal::FileState::find_match(const Log& log) const {
@@ -222,7 +225,10 @@ void Journal::begin_snapshot(EntryId base) {
 }
 
 void Journal::append_chunk(std::string_view chunk) {
-  if (next_) next_->snapshot_size += chunk.size();
+  if (!next_) return;
+  std::string frame;
+  if (may_compress_ && config_.accepts_compressed_chunks) chunk = frame = compress_chunk(chunk);
+  next_->snapshot_size += chunk.size();
   append_to_next_file({.type = Type::snapshot_chunk, .payload = chunk});
 }
 

@@ -52,6 +52,9 @@ class Journal {
   void append_chunk(std::string_view chunk);
   void finish_snapshot();
 
+  // Call it once no release before 0.3.1 can load the file.
+  void allow_compression() { may_compress_ = true; }
+
   // Versions count the changes of the log and the metadata that write_entries has seen.
   std::uint64_t get_log_version() const { return log_version_; }
   std::uint64_t get_written_version() const { return written_version_; }
@@ -98,6 +101,7 @@ class Journal {
   JournalStorage& storage_;
   const JournalConfig config_;
   JournalStatus status_;
+  bool may_compress_ = false;
 
   // Exists during a load. Its source is status_.origin.
   std::optional<JournalReader> reader_;

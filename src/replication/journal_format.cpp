@@ -78,6 +78,16 @@ void append_journal_record(const JournalRecord& record, std::string& output) {
                record.payload, output);
 }
 
+std::string_view split_journal_records(std::string_view& bytes, std::size_t min_size) {
+  std::size_t size = 0;
+  while (size < std::min(min_size, bytes.size())) {
+    size += sizeof(RecordHeader) + read_header<RecordHeader>(bytes.substr(size)).value_or(RecordHeader{}).payload_size;
+  }
+  const std::string_view records = bytes.substr(0, size);
+  bytes.remove_prefix(records.size());
+  return records;
+}
+
 Result<JournalRecord> extract_journal_record(std::string_view& bytes) {
   const std::optional<RecordHeader> header = read_header<RecordHeader>(bytes);
   if (!header || header->payload_size > bytes.size() - sizeof(RecordHeader)) {

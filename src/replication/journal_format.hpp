@@ -39,6 +39,8 @@ std::string encode_journal_preamble(std::uint64_t file_size);
 Result<std::uint64_t> decode_journal_preamble(std::string_view file);
 
 void append_journal_record(const JournalRecord& record, std::string& output);
+// Removes records with at least `min_size` bytes from `bytes`, or else all of it, and returns them. Verifies nothing.
+std::string_view split_journal_records(std::string_view& bytes, std::size_t min_size);
 // Removes the first record from `bytes`. The payload points into `bytes`.
 Result<JournalRecord> extract_journal_record(std::string_view& bytes);
 

@@ -1,22 +1,48 @@
 #include "replication/journal_reader.hpp"
 
+#include <future>
+
 namespace pomona::replication {
 namespace {
 
-constexpr std::size_t kVerificationStepSize = 1 << 20;
-constexpr std::size_t kReplayStepSize = 64 << 10;
+// One step verifies this many bytes on each of this many threads.
+constexpr std::size_t kVerificationTaskSize = 2 << 20;
+constexpr std::size_t kVerificationTaskCount = 4;
+constexpr std::size_t kReplayStepSize = 128 << 10;
 // Keeps index arithmetic from wrapping around.
 constexpr LogIndex kMaxSnapshotIndex = LogIndex{1} << 62;
+
+struct VerifiedRecords {
+  std::vector<JournalRecord> records;
+  // Why no more follow.
+  Result<> result;
+};
+
+VerifiedRecords extract_records(std::string_view bytes) {
+  VerifiedRecords verified;
+  while (verified.result && !bytes.empty()) {
+    verified.result =
+        extract_journal_record(bytes).map([&](const JournalRecord& record) { verified.records.push_back(record); });
+  }
+  return verified;
+}
 
 }  // namespace
 
 void JournalReader::verify_records() {
-  for (std::size_t size = 0; size < kVerificationStepSize && !unread_records_.empty();) {
-    verification_result_ = extract_journal_record(unread_records_).map([&](const JournalRecord& record) {
-      records_.push_back(record);
-      size += sizeof(record) + record.payload.size();
-    });
-    if (!verification_result_) unread_records_ = {};
+  std::vector<std::future<VerifiedRecords>> tasks;
+  while (tasks.size() < kVerificationTaskCount && !unread_records_.empty()) {
+    // The first runs on this thread, and so does any other that gets no thread.
+    tasks.push_back(std::async(tasks.empty() ? std::launch::deferred : std::launch::async | std::launch::deferred,
+                               extract_records, split_journal_records(unread_records_, kVerificationTaskSize)));
+  }
+  for (std::future<VerifiedRecords>& task : tasks) {
+    VerifiedRecords verified = task.get();
+    records_.insert(records_.end(), verified.records.begin(), verified.records.end());
+    verification_result_ = std::move(verified.result);
+    if (verification_result_) continue;
+    unread_records_ = {};
+    return;
   }
 }
 
@@ -34,20 +60,31 @@ Result<bool> JournalReader::replay_records(ReplicaState& state) {
   verify_records();
   if (!unread_records_.empty()) return false;
   Result<> result;
-  for (std::size_t size = 0; result && size < kReplayStepSize && !records_.empty(); records_.pop_front()) {
+  const bool may_read = apply_committed_entries(state);
+  for (std::size_t size = 0; may_read && result && size < kReplayStepSize && !records_.empty(); records_.pop_front()) {
     result = replay_record(records_.front(), state);
     size += sizeof(JournalRecord) + records_.front().payload.size();
     if (result) replayed_size_ += kJournalRecordHeaderSize + records_.front().payload.size();
   }
-  if (has_snapshot()) {
-    state.apply_entries(state.commit_index);
-    state.log.discard_prefix(state.commit_index, state.config.retention_size);
+  if (!result) {
+    verification_result_ = result;
+    records_.clear();
   }
-  if (result && !records_.empty()) return false;
+  if (!records_.empty() || (has_snapshot() && state.applied_index < state.commit_index)) return false;
   state.state_machine.expect_payloads({});
-  if (result) result = verification_result_;
-  if (result && !has_snapshot()) return make_error("the snapshot is incomplete");
-  return result.map([] { return true; });
+  if (verification_result_ && !has_snapshot()) return make_error("the snapshot is incomplete");
+  return verification_result_.map([] { return true; });
+}
+
+// The entries that were written during a compaction precede the snapshot's end, and so are all due at once.
+bool JournalReader::apply_committed_entries(ReplicaState& state) const {
+  if (!has_snapshot()) return true;
+  for (std::size_t size = 0; size < 2 * kReplayStepSize && state.applied_index < state.commit_index;) {
+    size += state.log.get_entry(state.applied_index + 1).payload.size();
+    state.apply_entries(state.applied_index + 1);
+  }
+  state.log.discard_prefix(std::min(state.applied_index, state.commit_index), state.config.retention_size);
+  return state.applied_index >= state.commit_index;
 }
 
 Result<> JournalReader::replay_record(const JournalRecord& record, ReplicaState& state) {

@@ -13,7 +13,7 @@ class JournalReader {
   JournalReader(std::string_view records, std::string_view scope, std::uint64_t max_capacity)
       : unread_records_(records), scope_(scope), max_capacity_(max_capacity) {}
 
-  // Verifies or replays records for about a millisecond, and returns whether the file has ended. An error also ends
+  // Verifies or replays records for a few milliseconds, and returns whether the file has ended. An error also ends
   // it.
   Result<bool> replay_records(ReplicaState& state);
 
@@ -31,6 +31,8 @@ class JournalReader {
   enum class Stage : std::uint8_t { header, snapshot_begin, snapshot, entries };
 
   void verify_records();
+  // Applies a part of them, and returns whether that was all.
+  bool apply_committed_entries(ReplicaState& state) const;
   // Returns the payloads in the order in which the state machine gets them.
   std::vector<std::string_view> list_payloads() const;
   Result<> replay_record(const JournalRecord& record, ReplicaState& state);

@@ -125,6 +125,8 @@ void LogStore::update_metadata() {
   metadata.set_epoch(to_underlying(epoch_));
   metadata.set_journal(to_underlying(id_));
   metadata.set_is_intact(is_intact_);
+  // A journal becomes intact only from feature level 2 on.
+  if (is_intact_ && journal_) journal_->allow_compression();
   if (group_clock_) {
     stored_origins_.emplace(group_clock_->origin, group_clock_->origin + state_.config.read_wall_clock_offset());
     metadata.set_local_origin_ns(stored_origins_->first.time_since_epoch().count());

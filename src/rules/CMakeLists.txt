@@ -1,1 +1,1 @@
-pomona_add_library(pomona_rules pomona_common pomona_call_proto pomona_rules_proto absl::inlined_vector)
+pomona_add_library(pomona_rules pomona_common pomona_replication pomona_call_proto pomona_rules_proto absl::inlined_vector)

@@ -7,9 +7,9 @@
 namespace pomona::rules {
 namespace {
 
-// One task takes about a millisecond, which is twenty times the cost of its thread.
-constexpr std::size_t kTaskSize = 256 << 10;
-constexpr std::size_t kTaskCount = 3;
+// One task takes a few milliseconds, which is far more than the cost of its thread.
+constexpr std::size_t kTaskSize = 384 << 10;
+constexpr std::size_t kTaskCount = 5;
 
 }  // namespace
 
@@ -22,11 +22,21 @@ struct BatchDecoder::Group {
 
   explicit Group(std::span<const std::string_view> payloads) {
     for (const std::string_view payload : payloads) {
-      auto* commands = google::protobuf::Arena::CreateMessage<proto::CommandBatch>(&arena);
-      if (!commands->ParseFromArray(payload.data(), static_cast<int>(payload.size()))) continue;
+      const proto::CommandBatch* commands = parse_batch(payload, arena).value_or(nullptr);
+      if (commands == nullptr) continue;
       batches.push_back({payload, commands, calls.size()});
       for (const proto::Command& command : commands->commands()) {
         if (command.has_put_rule()) calls.push_back(parse_call_description(command.put_rule().call()));
+      }
+    }
+    // The first touch of a rule's memory costs more than its parsing, so it is on this thread too.
+    rules.resize(calls.size());
+    for (const Batch& batch : batches) {
+      for (std::size_t index = batch.first_call_index; const proto::Command& command : batch.commands->commands()) {
+        if (!command.has_put_rule()) continue;
+        const proto::PutRule& state = command.put_rule();
+        if (state.revision() != 0 || state.version() == 1) decode_rule(state, calls[index], rules[index]);
+        ++index;
       }
     }
   }
@@ -35,6 +45,8 @@ struct BatchDecoder::Group {
   // Those that have not been applied.
   std::deque<Batch> batches;
   std::vector<CallDescription> calls;
+  // By the index in `calls`. Only those of new rules are decoded.
+  std::vector<Rule> rules;
 };
 
 BatchDecoder::BatchDecoder() = default;
@@ -47,7 +59,7 @@ void BatchDecoder::expect_payloads(std::vector<std::string_view> payloads) {
   payloads_ = std::move(payloads);
   const std::size_t size = std::transform_reduce(payloads_.begin(), payloads_.end(), std::size_t{0}, std::plus(),
                                                  [](std::string_view payload) { return payload.size(); });
-  while (size > kTaskCount * kTaskSize && tasks_.size() < kTaskCount && task_index_ < payloads_.size()) start_task({});
+  while (size > 2 * kTaskSize && tasks_.size() < kTaskCount && task_index_ < payloads_.size()) start_task({});
 }
 
 void BatchDecoder::start_task(std::unique_ptr<Group> used_group) {
@@ -70,7 +82,8 @@ Result<> BatchDecoder::apply_payload(std::string_view payload, RuleTable& table,
       const Group::Batch batch = group_->batches.front();
       if (batch.payload != payload) continue;
       group_->batches.pop_front();
-      table.apply_batch(*batch.commands, observer, std::span(group_->calls).subspan(batch.first_call_index));
+      table.apply_batch(*batch.commands, observer, std::span(group_->calls).subspan(batch.first_call_index),
+                        std::span(group_->rules).subspan(batch.first_call_index));
       return {};
     }
     if (tasks_.empty()) return apply_chunk(payload, table, observer);

@@ -159,10 +159,11 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
 }
 
 void RuleTable::apply_batch(const proto::CommandBatch& batch, TableObserver& observer,
-                            std::span<const CallDescription> parsed_calls) {
+                            std::span<const CallDescription> parsed_calls, std::span<Rule> decoded_rules) {
   constexpr int kGroupSize = 48;
   if (batch.group_time_us() != 0) entry_time_ = GroupTime(batch.group_time_us());
   const TableConfig own_config = config_;
+  auto decoded_rule = decoded_rules.begin();
   if (batch.port_quarantine_s() != 0) config_.port_quarantine = batch.port_quarantine_s() * 1s;
   if (batch.tombstone_lifetime_s() != 0) config_.tombstone_lifetime = batch.tombstone_lifetime_s() * 1s;
   for (auto start = batch.commands().begin(); start != batch.commands().end();) {
@@ -185,7 +186,8 @@ void RuleTable::apply_batch(const proto::CommandBatch& batch, TableObserver& obs
     for (const proto::Command& command : commands) prefetch_command(command, 2);
     for (auto call = calls.begin(); const proto::Command& command : commands) {
       if (command.has_put_rule()) {
-        put_rule(command.put_rule(), *call++, GroupTime(batch.group_time_us()), observer);
+        put_rule(command.put_rule(), *call++, GroupTime(batch.group_time_us()), observer,
+                 decoded_rules.empty() ? nullptr : &*decoded_rule++);
       } else {
         apply_command(command, GroupTime(batch.group_time_us()), observer);
       }
@@ -201,7 +203,10 @@ void RuleTable::prefetch_command(const proto::Command& command, int depth) const
   const LegSlot slot{command.has_erase_rule() ? command.erase_rule() : command.set_mapping().slot()};
   if (depth == 0) prefetch_slot(slot);
   if (depth == 1) prefetch_rule(slot);
-  if (depth == 2 && command.has_erase_rule() && find_rule(slot) != nullptr) prefetch_erasure(*find_rule(slot));
+  const Rule* rule = depth == 2 ? find_rule(slot) : nullptr;
+  if (rule == nullptr) return;
+  prefetch_bytes(rule->legs.data(), rule->legs.size() * sizeof(Leg));
+  if (command.has_erase_rule()) prefetch_erasure(*rule);
 }
 
 void RuleTable::prefetch_insertion(const CallDescription& call) const {
@@ -228,7 +233,7 @@ void RuleTable::claim_slots(const std::shared_ptr<Rule>& rule, const proto::PutR
 }
 
 void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& call, GroupTime now,
-                         TableObserver& observer) {
+                         TableObserver& observer, Rule* decoded_rule) {
   const LegSlot first_slot{command.legs(0).slot()};
   absl::InlinedVector<LegEndpoints, kMaxLegCount> previous_endpoints(command.legs_size());
   const bool is_new = find_rule(first_slot) == nullptr;
@@ -247,7 +252,11 @@ void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& c
 
   Rule& rule = *rules_by_slot_[to_underlying(first_slot)];
   const Pin previous_pin = rule.pin;
-  decode_rule(command, call, rule);
+  if (is_new && decoded_rule != nullptr && !decoded_rule->legs.empty()) {
+    rule = std::move(*decoded_rule);
+  } else {
+    decode_rule(command, call, rule);
+  }
   record_pin_change(rule, previous_pin, now);
   ++revision_;
   rule.revision = command.revision() != 0 ? command.revision() : revision_;

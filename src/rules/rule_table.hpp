@@ -62,11 +62,14 @@ class RuleTable {
 
   void apply_command(const proto::Command& command, GroupTime now, TableObserver& observer);
   // Like apply_command for each command, but their cache misses overlap.
-  // `parsed_calls` is empty, or starts with the calls of the batch's PutRule commands.
+  // `parsed_calls` is empty, or starts with the calls of the batch's PutRule commands. So does `decoded_rules`, with
+  // the `decoded_rule` of each.
   void apply_batch(const proto::CommandBatch& batch, TableObserver& observer,
-                   std::span<const CallDescription> parsed_calls = {});
-  // Applies `command` without parsing its call, which `call` describes.
-  void put_rule(const proto::PutRule& command, const CallDescription& call, GroupTime now, TableObserver& observer);
+                   std::span<const CallDescription> parsed_calls = {}, std::span<Rule> decoded_rules = {});
+  // Applies `command` without parsing its call, which `call` describes. If `decoded_rule` has legs, it is the result
+  // of decode_rule, and a new rule takes over its memory.
+  void put_rule(const proto::PutRule& command, const CallDescription& call, GroupTime now, TableObserver& observer,
+                Rule* decoded_rule = nullptr);
 
   // Returns the rule that has a leg in `slot`.
   const Rule* find_rule(LegSlot slot) const { return rules_by_slot_[to_underlying(slot)].get(); }

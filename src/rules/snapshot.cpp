@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "replication/chunk_compression.hpp"
+
 namespace pomona::rules {
 namespace {
 
@@ -86,14 +88,18 @@ void Snapshot::save_slot(LegSlot slot) {
   batch.AppendToString(&rule_chunks_.back());
 }
 
+Result<const proto::CommandBatch*> parse_batch(std::string_view payload, google::protobuf::Arena& arena) {
+  std::string buffer;
+  const Result<std::string_view> bytes = replication::decompress_chunk(payload, buffer);
+  if (!bytes) return tl::make_unexpected(bytes.error());
+  auto* batch = google::protobuf::Arena::CreateMessage<proto::CommandBatch>(&arena);
+  if (batch->ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) return batch;
+  return make_error("{} bytes are not a CommandBatch", bytes->size());
+}
+
 Result<> apply_chunk(std::string_view chunk, RuleTable& table, TableObserver& observer) {
   google::protobuf::Arena arena;
-  auto& batch = *google::protobuf::Arena::CreateMessage<proto::CommandBatch>(&arena);
-  if (!batch.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
-    return make_error("{} bytes are not a CommandBatch", chunk.size());
-  }
-  table.apply_batch(batch, observer);
-  return {};
+  return parse_batch(chunk, arena).map([&](const proto::CommandBatch* batch) { table.apply_batch(*batch, observer); });
 }
 
 }  // namespace pomona::rules

@@ -39,6 +39,9 @@ class Snapshot final : public replication::SnapshotSource {
   std::deque<std::string> rule_chunks_;
 };
 
+// Parses a log entry, or a chunk of a snapshot, which may be compressed. The result belongs to `arena`.
+Result<const proto::CommandBatch*> parse_batch(std::string_view payload, google::protobuf::Arena& arena);
+
 // Applies a serialized proto::CommandBatch: a chunk of a snapshot, or a log entry.
 Result<> apply_chunk(std::string_view chunk, RuleTable& table, TableObserver& observer);
 

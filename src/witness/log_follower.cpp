@@ -45,6 +45,7 @@ void LogFollower::add_group(const failover::FollowOrder& order, replication::Jou
   const replication::JournalConfig journal = replication::make_journal_config(order.virtual_endpoints);
   config.journal.scope = journal.scope;
   config.journal.capacity = journal.capacity;
+  config.journal.accepts_compressed_chunks = journal.accepts_compressed_chunks;
   config.read_wall_clock_offset = std::bind_front(&Host::read_wall_clock_offset, &host_);
   groups_[{order.group, order.voter}] = std::make_unique<Group>(
       rules::TableConfig{order.virtual_endpoints.get_slot_count(), order.port_quarantine, order.tombstone_lifetime},
