@@ -43,7 +43,6 @@ void check_journal(replication::JournalStorage& storage, const VirtualEndpointSp
           call_count, header->payload, header->commit_index, config.scope, config.capacity));
     }
   }
-  storage.release_content();
 }
 
 }  // namespace pomona::witness

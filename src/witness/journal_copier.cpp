@@ -1,6 +1,7 @@
 #include "witness/journal_copier.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "common/thread_priority.hpp"
 #include "net/logging.hpp"
@@ -14,8 +15,24 @@ using replication::encode_journal_preamble;
 using replication::kJournalPreambleSize;
 
 constexpr std::uint64_t kMaxReadSize = 256 << 10;
+// The next file's copy is written in steps of at least this size.
+constexpr std::uint64_t kNextFileStepSize = 128 << 10;
 // Of the next file's copy, while no version is published.
 constexpr Duration kPollInterval = 100ms;
+
+// Freeing a large file at once stalls the disk's syncs for up to 100 ms, above all if the file system discards blocks.
+void shrink_unlinked_file(const port::Descriptor& file, const std::atomic<bool>& is_stopping) {
+  constexpr off_t kMinStepSize = 512 << 10;
+  constexpr off_t kMaxStepCount = 128;
+  constexpr Duration kStepInterval = 15ms;
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0 || status.st_nlink != 0) return;
+  const off_t step_size = std::max(kMinStepSize, status.st_size / kMaxStepCount);
+  for (off_t size = status.st_size - step_size; size > 0 && !is_stopping; size -= step_size) {
+    if (ftruncate(file.get(), size) != 0) return;
+    std::this_thread::sleep_for(kStepInterval);
+  }
+}
 
 // Replaces `buffer` with bytes of `source` from `offset` on. Returns false if its file has been closed.
 bool read_source(const JournalCopier::Source& source, std::uint64_t offset, std::string& buffer) {
@@ -37,7 +54,7 @@ JournalCopier::JournalCopier(std::string path, std::function<void()> handle_sync
 
 JournalCopier::~JournalCopier() {
   const std::scoped_lock lock(mutex_);
-  inputs_.is_stopping = true;
+  is_stopping_ = inputs_.is_stopping = true;
   input_condition_.notify_one();
 }
 
@@ -88,7 +105,7 @@ void JournalCopier::run_thread() {
       if (inputs.current.size > 0 && (path_.empty() || sync_current_file(inputs.current))) {
         report_sync(inputs.version);
       }
-      if (inputs.next.size > 0 && !path_.empty()) extend_copy(next_copy_, inputs.next);
+      if (inputs.next.size > 0 && !path_.empty()) write_next_file(inputs.next);
       test_idle_disk();
     });
     if (!result) {
@@ -117,13 +134,32 @@ JournalCopier::Inputs JournalCopier::wait_for_inputs(TimePoint deadline, bool ac
 }
 
 bool JournalCopier::sync_current_file(const Source& source) {
-  if (current_copy_ && current_copy_->source.has_same_file(source)) return extend_copy(current_copy_, source);
-  if (!extend_copy(next_copy_, source)) return false;
+  const bool is_new_file = !current_copy_ || !current_copy_->source.has_same_file(source);
+  if (!is_new_file && current_copy_->source.size >= source.size) return true;
+  std::optional<Copy>& copy = is_new_file ? next_copy_ : current_copy_;
+  if (!extend_copy(copy, source)) return false;
+  check_system_call(fdatasync(copy->target.get()), "sync " + path_);
+  sync_time_ = Clock::now();
+  // It reaches the disk with the next sync, and lets a load tell damage from a torn write.
+  write_bytes(copy->target, path_, 0, encode_journal_preamble(copy->source.size));
+  if (!is_new_file) return true;
   check_system_call(rename(temporary_path_.c_str(), path_.c_str()), "rename " + temporary_path_);
   sync_parent_directory(path_);
+  // A load that starts from now on opens the new copy.
+  copy_closer_loop_.post_task([this, copy = std::make_shared<std::optional<Copy>>(std::move(current_copy_)),
+                               is_mapped = is_copy_mapped_.load()] {
+    if (*copy && !is_mapped) shrink_unlinked_file((*copy)->target, is_stopping_);
+  });
   current_copy_.emplace(std::move(*next_copy_));
   next_copy_.reset();
   return true;
+}
+
+void JournalCopier::write_next_file(const Source& source) {
+  const std::uint64_t offset = next_copy_ && next_copy_->source.has_same_file(source) ? next_copy_->source.size : 0;
+  if (source.size < offset + kNextFileStepSize || !extend_copy(next_copy_, source)) return;
+  // This waits for nothing. The sync before the rename reports any error of these writes.
+  check_system_call(sync_file_range(next_copy_->target.get(), 0, 0, SYNC_FILE_RANGE_WRITE), "write " + temporary_path_);
 }
 
 bool JournalCopier::extend_copy(std::optional<Copy>& copy, const Source& source) {
@@ -131,16 +167,11 @@ bool JournalCopier::extend_copy(std::optional<Copy>& copy, const Source& source)
     copy.emplace(Copy{{source.file, kJournalPreambleSize}, open_file(temporary_path_, O_WRONLY | O_CREAT | O_TRUNC)});
     write_bytes(copy->target, path_, 0, encode_journal_preamble(kJournalPreambleSize));
   }
-  if (copy->source.size >= source.size) return true;
   for (std::uint64_t offset = copy->source.size; offset < source.size; offset += buffer_.size()) {
     if (!read_source(source, offset, buffer_)) return false;
     write_bytes(copy->target, path_, offset, buffer_);
   }
-  check_system_call(fdatasync(copy->target.get()), "sync " + path_);
-  sync_time_ = Clock::now();
-  copy->source.size = source.size;
-  // It reaches the disk with the next sync, and lets a load tell damage from a torn write.
-  write_bytes(copy->target, path_, 0, encode_journal_preamble(source.size));
+  copy->source.size = std::max(copy->source.size, source.size);
   return true;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -43,6 +44,8 @@ class JournalCopier {
   void set_next_source(Source source);
   // Closes `file` on a further thread, because freeing a large file takes milliseconds.
   void release_file(std::shared_ptr<const port::Descriptor> file);
+  // Set it before the disk copy is opened for a load. A replaced copy then keeps its content.
+  void set_copy_mapped(bool is_mapped) { is_copy_mapped_ = is_mapped; }
   replication::JournalVersion get_synced_version() const;
   std::string get_error() const;
 
@@ -67,14 +70,19 @@ class JournalCopier {
   void test_idle_disk();
   // These two return false if the file of `source` was closed before they had read it.
   bool sync_current_file(const Source& source);
-  // Creates `copy` under the temporary name, unless it is of the file of `source` already. Syncs what it appends.
+  // Creates `copy` under the temporary name, unless it is of the file of `source` already. Syncs nothing.
   bool extend_copy(std::optional<Copy>& copy, const Source& source);
+  // Starts the disk's writes for a part of the next file, so that the sync before its rename has little left to do.
+  void write_next_file(const Source& source);
   void report_sync(replication::JournalVersion version);
   void report_result(const Result<>& result);
 
   const std::string path_;
   const std::string temporary_path_;
   const std::function<void()> handle_sync_;
+
+  std::atomic<bool> is_copy_mapped_ = false;
+  std::atomic<bool> is_stopping_ = false;
 
   // Protects the next four, and is never held during a system call.
   mutable std::mutex mutex_;
@@ -91,6 +99,9 @@ class JournalCopier {
   std::string buffer_;
   // When the disk last completed a sync.
   TimePoint sync_time_;
+  // Frees a replaced copy in steps. Unlike `closer_thread_`, this thread may wait for the disk.
+  net::EventLoop copy_closer_loop_;
+  std::jthread copy_closer_thread_ = copy_closer_loop_.start_thread("copy-closer");
   std::jthread thread_;
 
   net::EventLoop closer_loop_;

@@ -71,7 +71,7 @@ Result<std::string_view> JournalFiles::read_current_file() {
       check_stamp(opened);
       descriptor = std::make_shared<Descriptor>(std::move(opened));
     }
-    return content_.emplace(*descriptor, path).get_bytes();
+    return map_content(*descriptor, path);
   });
 }
 
@@ -111,8 +111,20 @@ void JournalFiles::update_stamp() {
 Result<std::string_view> JournalFiles::read_disk_copy() {
   return catch_file_error([&]() -> std::string_view {
     if (!std::filesystem::exists(copy_path_)) return {};
-    return content_.emplace(open_file(copy_path_, O_RDONLY), copy_path_).get_bytes();
+    copier_.set_copy_mapped(true);
+    return map_content(open_file(copy_path_, O_RDONLY), copy_path_);
   });
+}
+
+void JournalFiles::release_content() {
+  content_.reset();
+  copier_.set_copy_mapped(false);
+}
+
+// At a start, the load follows check_journal, and mapping a large journal takes 30 ms.
+std::string_view JournalFiles::map_content(const Descriptor& descriptor, const std::string& path) {
+  if (std::exchange(content_path_, path) != path || !content_) content_.emplace(descriptor, path);
+  return content_->get_bytes();
 }
 
 std::uint64_t JournalFiles::read_total_size() const {

@@ -18,7 +18,7 @@ class JournalFiles final : public replication::JournalStorage {
 
   Result<std::string_view> read_current_file() override;
   Result<std::string_view> read_disk_copy() override;
-  void release_content() override { content_.reset(); }
+  void release_content() override;
 
   std::uint64_t read_total_size() const override;
   Result<> create_next_file() override;
@@ -40,6 +40,7 @@ class JournalFiles final : public replication::JournalStorage {
   RuntimeFile& get_file(File file) { return files_.at(to_underlying(file)); }
   // Throws unless the stamp file shows that this boot's last process wrote `descriptor`, and made its last change.
   void check_stamp(const port::Descriptor& descriptor);
+  std::string_view map_content(const port::Descriptor& descriptor, const std::string& path);
   // Precedes each change of a runtime file.
   void update_stamp();
   void close_file(File file);
@@ -53,6 +54,7 @@ class JournalFiles final : public replication::JournalStorage {
   std::array<std::uint64_t, 2> stored_identities_{};
   std::array<RuntimeFile, 2> files_;
   std::optional<MappedFile> content_;
+  std::string content_path_;
   JournalCopier copier_;
 };
 

@@ -123,6 +123,40 @@ TEST_F(JournalFilesTest, ReportedSyncCoversTheLogAtEachStepOfACompaction) {
   EXPECT_EQ(file_size(state.get_path() / kCopyName), get_status().file_size);
 }
 
+TEST_F(JournalFilesTest, ReplacedCopyIsFreedInStepsUnlessItHasAnotherName) {
+  const std::filesystem::path path = state.get_path() / kCopyName;
+  const auto compact_journal = [&] {
+    for (const auto count = get_status().compaction_count; get_status().compaction_count == count;) {
+      voter->append_value(std::string(1 << 20, 'a'));
+      voter->commit_log();
+      voter->finish_compaction();
+    }
+    ASSERT_TRUE(wait_until([&] { return is_synced(); }));
+  };
+  restart_process();
+  compact_journal();
+  create_hard_link(path, state.get_path() / "backup");
+  const std::uintmax_t backup_size = file_size(path);
+  compact_journal();
+  const port::Descriptor replaced_copy = open_file(path, O_RDONLY);
+  compact_journal();
+  EXPECT_TRUE(wait_until([&] { return get_file_status(replaced_copy, path).st_size <= 512 << 10; }));
+  EXPECT_GE(file_size(state.get_path() / "backup"), backup_size);
+  EXPECT_EQ(load_disk_copy(), voter->list_values());
+}
+
+TEST_F(JournalFilesTest, DamageInAnyPartOfALargeCopyEndsTheLoadThere) {
+  constexpr std::size_t kValueSize = 1 << 20;
+  restart_process();
+  for (int count = 0; count < 12; ++count) voter->append_value(std::string(kValueSize, 'a'));
+  stop_process();
+  const std::string path = state.get_path() / kCopyName;
+  for (const std::size_t value_index : {11, 7, 2}) {
+    write_bytes(open_file(path, O_WRONLY), path, value_index * kValueSize + kValueSize / 2, "b");
+    EXPECT_EQ(load_disk_copy().size(), value_index);
+  }
+}
+
 TEST_F(JournalFilesTest, LoadTellsATornEndOfTheDiskCopyFromALostOne) {
   const std::filesystem::path path = state.get_path() / kCopyName;
   for (const int size_change : {0, 10, -10}) {
