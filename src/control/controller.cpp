@@ -30,6 +30,8 @@ constexpr GroupTime kSwitchoverDelayAfterRepin = 100ms;
 constexpr Duration kDrainDelayAfterSwitchover = 250ms;
 // Standbys learn of a commit from the next entry, or from a message of its own if no entry follows within this time.
 constexpr Duration kCommitNoticeDelay = 2ms;
+// See defers_entries.
+constexpr Duration kMaxEntryDelay = 1ms;
 // Like the time after which the silence of all engines is an outage.
 constexpr Duration kFenceTimeout = 1s;
 
@@ -117,7 +119,10 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   advance_time(now);
   if (const auto* proposal = std::get_if<dataplane::MappingProposal>(&event)) {
     executor_->deferred_proposals.push_back(*proposal);
-    if (proposal->is_urgent) commit_deferred_mappings(now);
+    if (proposal->is_urgent) {
+      commit_deferred_mappings(now);
+      send_deadline_ = now;
+    }
   }
   if (const auto* report = std::get_if<dataplane::SourceConfirmed>(&event)) executor_->calls.confirm_leg(*report);
   if (const auto* report = std::get_if<dataplane::OrphanPacket>(&event)) executor_->calls.record_orphan_packet(*report);
@@ -171,7 +176,7 @@ TimePoint Controller::poll(TimePoint now) {
     release_transaction(uncommitted_transactions_.front(), now);
     uncommitted_transactions_.pop_front();
   }
-  send_peer_messages(now);
+  if (!defers_entries(now)) send_peer_messages(now);
   const bool was_loading = replica_.is_loading();
   const TimePoint journal_time = replica_.poll_journal(now);
   if (was_loading) load_time_ = now;
@@ -191,7 +196,8 @@ TimePoint Controller::poll(TimePoint now) {
   const TimePoint switchover_time = switchover_confirmation_time_ > now
                                         ? switchover_confirmation_time_
                                         : switchover_confirmation_time_ + kMaxSwitchoverSyncDelay;
-  return std::min({next_round_time_, journal_time, switchover_time, std::max(now, get_repin_batch_time())});
+  return std::min(
+      {next_round_time_, journal_time, switchover_time, send_deadline_, std::max(now, get_repin_batch_time())});
 }
 
 void Controller::confirm_switchover_if_due(TimePoint now) {
@@ -422,6 +428,8 @@ void Controller::commit_deferred_mappings(TimePoint now) {
   if (!executor_) return;
   const auto prefetch_rule = [&](const dataplane::MappingProposal& proposal) {
     state_.get_table().prefetch_rule(proposal.slot);
+    if (const rules::Rule* rule = state_.get_table().find_rule(proposal.slot))
+      prefetch_bytes(rule->legs.data(), rule->legs.size() * sizeof(rules::Leg));
   };
   process_with_prefetch(std::span(executor_->deferred_proposals), prefetch_rule, [&](const auto& proposal) {
     commit_mapping(proposal);
@@ -451,6 +459,9 @@ void Controller::append_transaction(TimePoint now) {
   transaction.revision = state_.get_table().get_revision();
   transaction.append_time = now;
   transaction.log_index = replica_.append_entry(state_.take_entry(), now);
+  const bool may_wait =
+      !transaction.responses.empty() && transaction.repin_batch_size == 0 && transaction.events.empty();
+  send_deadline_ = std::min(send_deadline_, may_wait ? now + kMaxEntryDelay : now);
   if (is_large(transaction)) {
     send_peer_messages(now);
     effects_.flush_peer_messages();
@@ -459,7 +470,16 @@ void Controller::append_transaction(TimePoint now) {
   uncommitted_transactions_.push_back(std::exchange(transaction, {}));
 }
 
+// Responses wait for a sync, and a voter starts one only when its running one has ended. So the entries that arrive
+// meanwhile share one message, which spares each voter a write, a wake-up and a confirmation for each.
+bool Controller::defers_entries(TimePoint now) {
+  return executor_ && send_deadline_ != TimePoint::max() && now < send_deadline_ &&
+         replica_.poll_syncs(now) < sent_index_;
+}
+
 void Controller::send_peer_messages(TimePoint now) {
+  send_deadline_ = TimePoint::max();
+  sent_index_ = replica_.get_last_index();
   if (assignment_.role == Role::joining) replica_.set_engine_coverage(get_engine_coverage());
   for (replication::OutgoingMessage& message : replica_.take_messages(now < commit_notice_time_)) {
     effects_.send_to_peer(message.destination, std::move(message.payload));
@@ -476,6 +496,7 @@ void Controller::release_transaction(Transaction& transaction, TimePoint now) {
   // A response is final only while its tombstones stop the copies of the request that are still on their way.
   const bool is_outdated = now - transaction.append_time > Duration(config_.tombstone_lifetime) / 2;
   for (PendingResponse& pending : transaction.responses) {
+    active_->acceptances.request_barrier(pending);
     if (is_outdated) {
       effects_.send_response(pending.request, make_redirect());
     } else if (pending.waits_for_sync) {

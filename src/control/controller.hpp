@@ -137,6 +137,7 @@ class Controller {
 
   bool has_committed_transaction() const;
   void append_transaction(TimePoint now);
+  bool defers_entries(TimePoint now);
   void send_peer_messages(TimePoint now);
   void release_transaction(Transaction& transaction, TimePoint now);
   // Also starts the drain of the endpoints that they release.
@@ -179,6 +180,9 @@ class Controller {
   Epoch last_served_epoch_{};
   std::deque<Transaction> uncommitted_transactions_;
   TimePoint commit_notice_time_;
+  // For the entries after `sent_index_`.
+  TimePoint send_deadline_ = TimePoint::max();
+  replication::LogIndex sent_index_ = 0;
   std::size_t uncommitted_response_count_ = 0;
   // Executed since the last log entry.
   std::size_t entry_request_count_ = 0;

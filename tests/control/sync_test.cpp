@@ -52,6 +52,31 @@ TEST_F(SyncTest, SyncThatBeganBeforeTheEntryDoesNotCount) {
   EXPECT_FALSE(is_answered(request));
 }
 
+TEST_F(SyncTest, RequestsDuringASyncShareAMessageButAnAnchorDoesNotWait) {
+  hang_disks({0, 1, 2, 3});
+  submit_request(SetEngineDraining{"1", true});
+  advance_time(5ms);
+  ScriptedRelay& active = get_active();
+  const auto count_messages = [&](Duration delay) {
+    active.controller.poll(now += delay);
+    return std::exchange(active.peer_messages[1], {}).size();
+  };
+  count_messages(0ms);
+  for (const bool is_draining : {true, false}) {
+    submit_request(SetEngineDraining{"2", is_draining});
+    EXPECT_EQ(count_messages(0ms), 0U);
+  }
+  EXPECT_EQ(count_messages(1ms), 1U);
+
+  submit_request(SetEngineDraining{"2", true});
+  const rules::Rule& rule = get_rule("a");
+  active.controller.handle_dataplane_event(
+      dataplane::MappingProposal{active.role.epoch, rule.get_first_slot(), rule.legs[0].ssrc, rule.get_source_token(),
+                                 EncodedMapping{7}, /*is_urgent=*/true},
+      now);
+  EXPECT_EQ(count_messages(0ms), 1U);
+}
+
 TEST_F(SyncTest, HungDiskOfTheActiveCostsNothing) {
   const Duration duration = measure_setup("b", 2000);
   hang_disks({0});

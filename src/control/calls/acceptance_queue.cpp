@@ -2,21 +2,25 @@
 
 namespace pomona::control {
 
+void AcceptanceQueue::request_barrier(PendingResponse& pending) {
+  // A drain includes a barrier.
+  if (!pending.waits_for_workers || pending.waits_for_drain) return;
+  pending.barrier = responses_.get_next_barrier();
+  needs_barrier_ = true;
+}
+
 void AcceptanceQueue::add_response(PendingResponse pending) {
   const rules::Rule* rule = pending.waits_for_acceptance ? table_.find_rule(*pending.call_key) : nullptr;
-  // A drain includes a barrier.
-  const bool needs_barrier = pending.waits_for_workers && !pending.waits_for_drain;
-  if (rule == nullptr && !needs_barrier) return ready_responses_.push_back(std::move(pending));
+  if (rule == nullptr && responses_.is_barrier_reached(pending.barrier))
+    return ready_responses_.push_back(std::move(pending));
   WaitingResponse& response = waiting_responses_.emplace_back(WaitingResponse{std::move(pending)});
   if (rule != nullptr) response.wait.emplace(*rule);
-  if (needs_barrier) response.barrier = responses_.get_next_barrier();
-  needs_barrier_ |= needs_barrier;
 }
 
 void AcceptanceQueue::release_responses(RefusalFinder find_refusal, TimePoint now) {
   if (std::exchange(needs_barrier_, false)) responses_.send_barrier(/*is_urgent=*/true);
   waiting_responses_.remove_if([&](WaitingResponse& response) {
-    if (!responses_.is_barrier_reached(response.barrier)) return false;
+    if (!responses_.is_barrier_reached(response.pending.barrier)) return false;
     if (response.wait && !complete_response(response, find_refusal, now)) return false;
     ready_responses_.push_back(std::move(response.pending));
     return true;

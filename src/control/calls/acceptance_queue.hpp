@@ -14,7 +14,9 @@ class AcceptanceQueue {
   AcceptanceQueue(const rules::RuleTable& table, const EngineSessions& sessions, ResponseQueue& responses)
       : table_(table), sessions_(sessions), responses_(responses) {}
 
-  // The data plane commands that `pending` depends on must have been sent.
+  // Precedes add_response, so that the barrier passes during the sync. The data plane commands that `pending` depends
+  // on must have been sent.
+  void request_barrier(PendingResponse& pending);
   void add_response(PendingResponse pending);
   // Requires the lease: a relay that no standby contradicts may have been replaced all the same.
   void release_responses(RefusalFinder find_refusal, TimePoint now);
@@ -28,8 +30,6 @@ class AcceptanceQueue {
     PendingResponse pending;
     // Empty unless it waits for the engines.
     std::optional<AcceptanceWait> wait;
-    // 0 unless it waits for the workers.
-    std::uint64_t barrier = 0;
   };
 
   // Adds the engines' verdict to `response`, or returns false if there is none yet.
@@ -40,7 +40,7 @@ class AcceptanceQueue {
   ResponseQueue& responses_;
   std::vector<PendingResponse> ready_responses_;
   std::list<WaitingResponse> waiting_responses_;
-  // A waiting response names a barrier that has not been sent.
+  // A response names a barrier that has not been sent.
   bool needs_barrier_ = false;
 };
 

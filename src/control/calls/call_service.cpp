@@ -1,8 +1,11 @@
 #include "control/calls/call_service.hpp"
 
+#include <google/protobuf/wire_format_lite.h>
+
 #include <algorithm>
 #include <bit>
 
+#include "common/bytes.hpp"
 #include "common/media_controls.hpp"
 #include "common/media_settings.hpp"
 #include "continuity/mapping.hpp"
@@ -50,6 +53,17 @@ std::uint64_t compute_overtaken_setup_key(std::uint64_t id_key) {
 // Records that the ng call `id` was deleted through HTTP, which does not know the tags of its dialogs.
 std::uint64_t compute_all_dialogs_key(std::string_view id) {
   return rules::compute_tombstone_key(fmt::format("{}\ndialogs", id));
+}
+
+// Takes a tenth of the time that parsing the call does.
+bool has_signaling_state(const rules::SerializedCall& call) {
+  using google::protobuf::internal::WireFormatLite;
+  const Bytes bytes = to_bytes(call.get_bytes());
+  google::protobuf::io::CodedInputStream input(bytes.data(), static_cast<int>(bytes.size()));
+  for (std::uint32_t tag = input.ReadTag(); tag != 0 && WireFormatLite::SkipField(&input, tag); tag = input.ReadTag()) {
+    if (WireFormatLite::GetTagFieldNumber(tag) == proto::Call::kSignalingStateFieldNumber) return true;
+  }
+  return false;
 }
 
 bool has_opaque_leg(const auto& legs) {
@@ -334,7 +348,7 @@ void CallService::add_id_tombstones(std::string_view id, const rules::Rule* rule
   if (rule == nullptr && !has_tombstone(id_key))
     state_.add_tombstone(compute_overtaken_setup_key(id_key), kMaxSetupDelay);
   state_.add_tombstone(id_key);
-  if (rule != nullptr && !parse_call(rule->call).signaling_state().empty()) {
+  if (rule != nullptr && has_signaling_state(rule->call)) {
     state_.add_tombstone(compute_all_dialogs_key(id));
   }
 }

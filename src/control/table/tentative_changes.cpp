@@ -184,6 +184,7 @@ TentativeChanges::Released TentativeChanges::decide_changes(const GroupState& gr
   proto::SlotList decided_slots;
   // Returns whether `change` is decided. The teardown of a call has removed its undo record.
   const auto decide_change = [&](Change& change) {
+    if (change.wait.get_revision() > group.committed_revision) return false;
     const rules::Rule* rule = table_.find_rule(change.call_key);
     if (rule != nullptr) change.wait.follow_call(*rule);
     if (change.wait.get_revision() > group.committed_revision) return false;

@@ -39,6 +39,8 @@ struct PendingResponse {
   bool waits_for_acceptance = false;
   // It waits until every worker has the committed rules, so that no later packet meets an earlier one.
   bool waits_for_workers = false;
+  // The data plane barrier that shows that; 0 if it needs none.
+  std::uint64_t barrier = 0;
   // Its request has changed nothing, because it repeats an earlier one.
   bool is_repetition = false;
   // Set if an engine can refuse the change.
