@@ -69,8 +69,11 @@ std::string format_usage_error(const CLI::App* app, const CLI::Error& error) {
 }  // namespace pomona
 
 // jemalloc's options. By default it returns free pages to the kernel on the allocating thread, which has delayed a
-// re-pin by 6 ms (journal/repin.md).
-const char* malloc_conf = "background_thread:true,max_background_threads:1";
+// re-pin by 6 ms (journal/repin.md). The default thread caches are smaller than one batch of requests
+// (journal/setups-on-disk.md).
+const char* malloc_conf =
+    "background_thread:true,max_background_threads:1,"
+    "tcache_nslots_small_max:2048,tcache_max:262144,tcache_gc_incr_bytes:4194304";
 
 int main(int argc, char** argv) {
   CLI::App app("Highly available voice relay", "pomona");
