@@ -39,7 +39,7 @@ MessageConnection::MessageConnection(tcp::socket socket, Endpoint remote, std::o
       dialer_(dialer),
       options_(options),
       observer_(observer),
-      session_(context, dialer.has_value()),
+      session_(context, dialer.has_value(), ciphertext_),
       read_buffer_(kInitialReadSize) {}
 
 void MessageConnection::start() {
@@ -92,7 +92,6 @@ void MessageConnection::start_read() {
 void MessageConnection::handle_ciphertext(Bytes ciphertext) {
   const Result<> result = session_.decrypt_bytes(ciphertext, received_plaintext_);
   // Handshake messages, or the alert that tells the peer why it was refused.
-  session_.take_ciphertext(ciphertext_);
   write_ciphertext();
   if (!result) return close(is_authenticated_ ? result.error() : result.error() + "; do the secrets and ports match?");
   if (is_closed_) return;
@@ -163,11 +162,9 @@ void MessageConnection::queue_bytes(std::string_view bytes) {
 }
 
 void MessageConnection::write_queue() {
-  session_.take_ciphertext(ciphertext_);
   while (write_ciphertext() && !send_queue_.empty()) {
     const Result<> result = session_.encrypt_bytes(send_queue_.front());
     if (!result) return close(result.error());
-    session_.take_ciphertext(ciphertext_);
     queued_size_ -= send_queue_.front().size();
     send_queue_.pop_front();
   }

@@ -64,6 +64,8 @@ class MessageConnection : public std::enable_shared_from_this<MessageConnection>
   const std::optional<DialerId> dialer_;
   const TransportOptions& options_;
   Observer& observer_;
+  // What `session_` has produced, and the socket has not taken yet.
+  std::string ciphertext_;
   PskSession session_;
 
   bool is_connected_ = false;
@@ -81,7 +83,6 @@ class MessageConnection : public std::enable_shared_from_this<MessageConnection>
   // Chunks of plaintext, encrypted one at a time so that a backlog is held once and freed as it drains.
   std::deque<std::string> send_queue_;
   std::size_t queued_size_ = 0;
-  std::string ciphertext_;
 };
 
 }  // namespace pomona::net

@@ -24,6 +24,22 @@ tl::unexpected<std::string> take_tls_error() {
   return make_error("TLS: {}", reason != nullptr ? reason : "closed by the peer");
 }
 
+// Returns the type of a BIO that appends to the std::string in its data pointer. A memory BIO would zero and copy every
+// byte once more.
+const BIO_METHOD* get_string_bio_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* const result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "string");
+    check_invariant(result != nullptr, "BIO_meth_new succeeds");
+    BIO_meth_set_write(result, [](BIO* bio, const char* data, int size) {
+      static_cast<std::string*>(BIO_get_data(bio))->append(data, size);
+      return size;
+    });
+    BIO_meth_set_ctrl(result, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return result;
+  }();
+  return method;
+}
+
 }  // namespace
 
 PskContext::PskContext(ClusterSecret secret, std::string purpose)
@@ -73,10 +89,13 @@ unsigned PskContext::get_server_key(SSL* session, const char* identity, std::uin
   return context.select_key(session, match != values.end() ? *match : values.front(), key, max_key_size);
 }
 
-PskSession::PskSession(const PskContext& context, bool is_client) : session_(SSL_new(context.get_handle()), SSL_free) {
+PskSession::PskSession(const PskContext& context, bool is_client, std::string& output)
+    : session_(SSL_new(context.get_handle()), SSL_free) {
   check_invariant(session_ != nullptr, "SSL_new succeeds");
   SSL_set_app_data(session_.get(), &secret_value_);
-  SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  BIO* const output_bio = BIO_new(get_string_bio_method());
+  BIO_set_data(output_bio, &output);
+  SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), output_bio);
   if (is_client) {
     // The trust store is empty, so a server that offers a certificate instead of using the key is refused.
     SSL_set_verify(session_.get(), SSL_VERIFY_PEER, nullptr);
@@ -104,13 +123,6 @@ Result<> PskSession::decrypt_bytes(Bytes ciphertext, std::string& plaintext) {
 Result<> PskSession::encrypt_bytes(std::string_view plaintext) {
   if (SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0) return take_tls_error();
   return {};
-}
-
-void PskSession::take_ciphertext(std::string& ciphertext) {
-  BIO* output = SSL_get_wbio(session_.get());
-  const std::size_t offset = ciphertext.size();
-  ciphertext.resize(offset + BIO_ctrl_pending(output));
-  BIO_read(output, ciphertext.data() + offset, static_cast<int>(ciphertext.size() - offset));
 }
 
 }  // namespace pomona::net

@@ -36,8 +36,9 @@ class PskContext {
 
 class PskSession {
  public:
-  // `context` must exist during every call. A client's first handshake message is ready on return.
-  PskSession(const PskContext& context, bool is_client);
+  // `context` and `output` must exist during every call. Each call appends the bytes that are ready to be sent to
+  // `output`; this one, a client's first handshake message.
+  PskSession(const PskContext& context, bool is_client, std::string& output);
   PskSession(const PskSession&) = delete;
   PskSession& operator=(const PskSession&) = delete;
 
@@ -49,8 +50,6 @@ class PskSession {
   Result<> decrypt_bytes(Bytes ciphertext, std::string& plaintext);
   // Requires is_authenticated().
   Result<> encrypt_bytes(std::string_view plaintext);
-  // Appends the bytes that are ready to be sent to `ciphertext`.
-  void take_ciphertext(std::string& ciphertext);
 
  private:
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
