@@ -205,13 +205,33 @@ void Membership::handle_session_result(const SessionResult& result, Effects& eff
     report.set_group_time_us(clock_tracker_.get_clock().to_group_time(*result.prompt_start_time).count());
   }
   if (!result.error && pending_sessions_.erase(address.pin_token) > 0 && active_relay_) {
-    add_message(*active_relay_, effects).mutable_receipt()->add_accepted_pin_tokens(to_underlying(address.pin_token));
+    add_acceptance(address.pin_token, effects);
   }
   if (!result.error || !active_relay_) return;
   proto::SessionFailure& failure = *add_message(*active_relay_, effects).mutable_session_failure();
   failure.set_pin_token(to_underlying(address.pin_token));
   failure.set_first_leg_slot(to_underlying(address.leg_slots[0]));
   failure.set_reason(*result.error);
+}
+
+// The sessions of a re-pin share messages, because the relay reads those while it still moves other calls.
+void Membership::add_acceptance(PinToken pin_token, Effects& effects) const {
+  const auto find_message = [&](const RelayEffect& effect) {
+    return effect.relay == RelayAddress{group_, *active_relay_} ? std::get_if<proto::EngineMessage>(&effect.body)
+                                                                : nullptr;
+  };
+  std::vector<RelayEffect>& list = effects.relay_effects;
+  const auto previous = std::find_if_not(list.rbegin(), list.rend(), [&](const RelayEffect& effect) {
+    return find_message(effect) != nullptr && find_message(effect)->has_recording_report();
+  });
+  const proto::EngineMessage* message = previous != list.rend() ? find_message(*previous) : nullptr;
+  if (message != nullptr && message->has_receipt() && message->receipt().pending_pin_tokens().empty()) {
+    // An acceptance follows the recording report of its session.
+    std::rotate(std::prev(previous.base()), previous.base(), list.end());
+  } else {
+    add_message(*active_relay_, effects);
+  }
+  std::get<proto::EngineMessage>(list.back().body).mutable_receipt()->add_accepted_pin_tokens(to_underlying(pin_token));
 }
 
 void Membership::send_offer(std::uint32_t quota, bool is_leaving, Effects& effects) {

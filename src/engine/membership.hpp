@@ -56,6 +56,7 @@ class Membership {
   Duration measure_delay(const proto::RelayMessage& message, TimePoint now);
   void handle_sessions(const proto::SessionBatch& batch, Duration delay, TimePoint now, Effects& effects);
   void stop_session(PinToken pin_token, proto::Receipt& receipt, Effects& effects);
+  void add_acceptance(PinToken pin_token, Effects& effects) const;
   void handle_commit(const proto::QuotaCommit& commit);
 
   GroupId group_;

@@ -110,6 +110,24 @@ TEST_F(ControlPlaneTest, UpdateStaysPendingUntilTheMediaPlaneConfirmsItsVersion)
   EXPECT_THAT(request_inventory(kActive, 1).pending_pin_tokens(), IsEmpty());
 }
 
+TEST_F(ControlPlaneTest, AcceptancesShareOneReceiptThatFollowsTheirRecordingReports) {
+  for (const std::uint64_t pin_token : {5, 6, 7}) {
+    proto::RelayMessage message = make_session(pin_token);
+    for (const std::uint64_t version : {1, 2}) {
+      message.mutable_session_batch()->mutable_sessions(0)->set_version(version);
+      send_message(kActive, message);
+    }
+  }
+  for (const std::uint64_t pin_token : {5, 6, 7}) {
+    engine::SessionResult result{{kActive.group, PinToken{pin_token}}, 2};
+    if (pin_token != 7) result.recording_paths = {"part"};
+    plane.handle_session_result(result, effects);
+  }
+  ASSERT_EQ(effects.relay_effects.size(), 3U);
+  EXPECT_THAT(std::get<proto::EngineMessage>(effects.relay_effects.back().body).receipt().accepted_pin_tokens(),
+              ElementsAre(5, 6, 7));
+}
+
 TEST_F(ControlPlaneTest, EngineThatFinishesAGroupsCallsConnectsToEveryOtherGroup) {
   send_message(kActive, make_session(5));
   engine::GroupTable groups;
