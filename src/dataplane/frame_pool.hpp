@@ -48,6 +48,12 @@ class FramePool {
   std::span<const MutableBytes> peek_frames(const FrameList& list, std::span<MutableBytes> frames) const;
   void remove_frames(FrameList& list, std::size_t frame_count);
 
+  // Both are in bytes.
+  std::size_t get_capacity() const { return region_.get_size(); }
+  static constexpr std::size_t get_cell_size(std::size_t frame_size) {
+    return get_line_count(frame_size) * kCacheLineSize;
+  }
+
   // In a virtual machine, the first touch of memory can be slower than the rate at which frames arrive.
   void start_prefault(std::size_t size) {
     prefault_offset_ = 0;

@@ -7,6 +7,10 @@ namespace {
 
 // A longer interval between sweeps means that this worker was not active, had no lease or was paused.
 constexpr Duration kMaxReceptionGap = 500ms;
+// For all workers together. A local anchor takes the control thread 1 to 3 us, so this rate leaves it time for the
+// proposals that packets wait for. See journal/repin-latency.md.
+constexpr std::size_t kLocalAnchorsPerInterval = 256;
+constexpr Duration kLocalAnchorInterval = 1ms;
 
 }  // namespace
 
@@ -195,42 +199,50 @@ Neighbor::AddressUse& LegManager::get_address_use(const Leg& leg) {
 }
 
 void LegManager::queue_proposal(Leg& leg) {
+  // The earlier entry may be in deferred_slots_.
+  if (leg.is_proposal_queued && !leg.stream.is_proposal_awaited()) return;
   // If the queue is full of cleared legs, the sweep tries again.
-  if (leg.is_proposal_queued || proposal_slots_.size() == proposal_slots_.capacity()) return;
+  if (proposal_slots_.size() == proposal_slots_.capacity()) return;
   leg.is_proposal_queued = true;
   proposal_slots_.push_back(*leg.slot);
 }
 
 void LegManager::send_proposals() {
-  const bool defers_anchors = context_.now < deferral_end_time_;
-  if (!defers_anchors && proposal_slots_.empty()) {
-    // The sweep queues any that do not fit.
-    deferred_slots_.resize(std::min(deferred_slots_.size(), proposal_slots_.capacity()));
-    proposal_slots_.assign(deferred_slots_.begin(), deferred_slots_.end());
-    deferred_slots_.clear();
-  }
   auto slot = proposal_slots_.begin();
   for (; slot != proposal_slots_.end() && context_.has_bulk_event_space(); ++slot) {
     Leg* const leg = table_.find_leg(*slot);
     if (leg == nullptr) continue;
-    leg->is_proposal_queued = false;
-    if (!context_.role.is_active) continue;
-    if (defers_anchors && leg->stream.has_local_anchor() && !leg->stream.is_proposal_awaited()) {
+    if (leg->stream.has_local_anchor() && !leg->stream.is_proposal_awaited()) {
       deferred_slots_.push_back(*slot);
-      continue;
+    } else {
+      send_proposal(*leg);
     }
-    const auto mapping = leg->stream.take_proposal(context_.stream_context);
-    if (!mapping) continue;
-    Counters& counters = context_.channel.counters;
-    WorkerContext::add_count(leg->stream.is_blocked() || leg->stream.has_local_anchor()
-                                 ? counters.anchor_proposal_count
-                                 : counters.checkpoint_proposal_count);
-    const bool is_urgent = leg->stream.is_proposal_awaited() && leg->stream.has_mapping();
-    context_.has_new_events |= is_urgent;
-    context_.queue_event(MappingProposal{context_.role.epoch, *leg->slot, leg->outbound.ssrc, leg->inbound.pin_token,
-                                         continuity::encode_mapping(*mapping), is_urgent});
   }
   proposal_slots_.erase(proposal_slots_.begin(), slot);
+
+  if (deferred_slots_.empty() || context_.now < deferral_end_time_) return;
+  deferral_end_time_ = context_.now + kLocalAnchorInterval;
+  const std::size_t max_count = kLocalAnchorsPerInterval / context_.shared.channels.size();
+  for (std::size_t count = 0; count < max_count && !deferred_slots_.empty() && context_.has_bulk_event_space();
+       ++count) {
+    if (Leg* const leg = table_.find_leg(deferred_slots_.front())) send_proposal(*leg);
+    deferred_slots_.pop_front();
+  }
+}
+
+void LegManager::send_proposal(Leg& leg) {
+  leg.is_proposal_queued = false;
+  if (!context_.role.is_active) return;
+  const auto mapping = leg.stream.take_proposal(context_.stream_context);
+  if (!mapping) return;
+  Counters& counters = context_.channel.counters;
+  WorkerContext::add_count(leg.stream.is_blocked() || leg.stream.has_local_anchor()
+                               ? counters.anchor_proposal_count
+                               : counters.checkpoint_proposal_count);
+  const bool is_urgent = leg.stream.is_proposal_awaited() && leg.stream.has_mapping();
+  context_.has_new_events |= is_urgent;
+  context_.queue_event(MappingProposal{context_.role.epoch, *leg.slot, leg.outbound.ssrc, leg.inbound.pin_token,
+                                       continuity::encode_mapping(*mapping), is_urgent});
 }
 
 void LegManager::sweep_legs() {

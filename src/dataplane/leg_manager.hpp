@@ -1,6 +1,7 @@
 // A worker's per-leg work outside the packet path: commands, proposals and the periodic sweep.
 #pragma once
 
+#include <deque>
 #include <queue>
 
 #include "dataplane/packet_blocker.hpp"
@@ -50,7 +51,7 @@ class LegManager {
   void queue_proposal(Leg& leg);
   // Until `end_time`, an anchor that no packet waits for is not proposed: it would delay the pins of a re-pin.
   void defer_local_anchors(TimePoint end_time) { deferral_end_time_ = end_time; }
-  // Emits the queued proposals for which the event queue has space.
+  // Emits the queued proposals for which the event queue has space, but local anchors only at a limited rate.
   void send_proposals();
   bool has_queued_proposals() const { return !proposal_slots_.empty(); }
 
@@ -70,6 +71,7 @@ class LegManager {
   void update_leg_counts(const Leg& leg, int change);
   void release_next_hops(const Leg& leg);
   void release_held_frames(Leg& leg);
+  void send_proposal(Leg& leg);
   void sweep_leg(Leg& leg);
   void report_idle_leg(const Leg& leg);
   // Returns the start of the outage that the engine of `leg` has reported in this epoch, if any.
@@ -88,8 +90,8 @@ class LegManager {
   absl::flat_hash_map<LegSlot, PayloadTypeMap> payload_type_maps_;
   // Never exceeds its initial capacity. A circular buffer would in time make all of that resident.
   std::vector<LegSlot> proposal_slots_;
-  // Those that defer_local_anchors() has taken out of it.
-  std::vector<LegSlot> deferred_slots_;
+  // Those of them whose local anchors no packet waits for. The next ones are proposed at deferral_end_time_.
+  std::deque<LegSlot> deferred_slots_;
   TimePoint deferral_end_time_ = TimePoint::min();
   // An entry is obsolete unless its time is the leg's release_time.
   using Release = std::pair<continuity::StreamTime, LegSlot>;

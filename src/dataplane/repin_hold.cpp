@@ -3,8 +3,9 @@
 namespace pomona::dataplane {
 
 bool RepinHold::hold_frame(Leg& leg, Bytes frame) {
-  if (slots_.size() < kMaxFrameCount) {
+  if (!is_full()) {
     slots_.push_back(*leg.slot);
+    held_size_ += FramePool::get_cell_size(frame.size());
   } else if (leg.held_frames.is_empty()) {
     return false;
   }
@@ -14,7 +15,7 @@ bool RepinHold::hold_frame(Leg& leg, Bytes frame) {
 }
 
 void RepinHold::release_due_frames() {
-  if (slots_.size() == kMaxFrameCount) {
+  if (is_full()) {
     end_times_ = {};
   } else if (context_.now < release_time_) {
     return;
@@ -24,6 +25,7 @@ void RepinHold::release_due_frames() {
     if (Leg* const leg = table_.find_leg(slot)) pool_.prepend_frames(leg->held_frames, backlog_);
   }
   slots_.clear();
+  held_size_ = 0;
 }
 
 }  // namespace pomona::dataplane

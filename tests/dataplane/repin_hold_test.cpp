@@ -13,7 +13,13 @@ using testing::Pair;
 
 class RepinHoldTest : public testing::Test, protected RelayHarness {
  protected:
-  RepinHoldTest() {
+  static DataplaneConfig make_small_pool_config() {
+    DataplaneConfig result = make_config();
+    result.hold_capacity_bytes = 8 << 20;
+    return result;
+  }
+
+  RepinHoldTest() : RelayHarness(make_small_pool_config()) {
     submit_command(SetEngine{EngineIndex{1}, kEngine.address});
     submit_command(leg);
     activate_relay();
@@ -98,14 +104,45 @@ TEST_F(RepinHoldTest, ACanceledSwitchoverRepeatsTheAnchorOfASentPacket) {
   EXPECT_EQ(sent.to_remote.size(), 3U);
 }
 
-TEST_F(RepinHoldTest, TheHoldEndsAtItsFrameLimit) {
+TEST_F(RepinHoldTest, TheHoldEndsAtHalfOfThePool) {
+  const Frame first_frame = make_remote_frame(leg, make_rtp(0));
+  const std::size_t max_frame_count =
+      config.hold_capacity_bytes / dataplane.get_worker_count() / 2 / FramePool::get_cell_size(first_frame.size());
+  const auto receive_frames = [&](std::size_t first_index, std::size_t end_index) {
+    for (std::size_t index = first_index; index < end_index; ++index)
+      inject_frame(make_remote_frame(leg, make_rtp(index)));
+    run_until_idle();
+  };
+  receive_frames(0, max_frame_count - 1);
+  EXPECT_THAT(sent.to_engine, IsEmpty());
   // The limit falls inside a batch.
-  constexpr std::size_t kFrameCount = RepinHold::kMaxFrameCount + 500;
-  receive_frame(make_remote_frame(leg, make_rtp(0)));
-  for (std::size_t index = 1; index < kFrameCount; ++index) inject_frame(make_remote_frame(leg, make_rtp(index)));
-  run_until_idle();
-  EXPECT_EQ(sent.to_engine.size(), kFrameCount);
+  receive_frames(max_frame_count - 1, max_frame_count + 500);
+  EXPECT_EQ(sent.to_engine.size(), max_frame_count + 500);
   EXPECT_TRUE(std::ranges::is_sorted(list_sent_packets()));
+}
+
+TEST_F(RepinHoldTest, AnAnchorThatAPacketWaitsForOvertakesTheLocalAnchors) {
+  constexpr std::uint32_t kLegCount = 1000;
+  std::vector<SetLeg> legs;
+  for (std::uint32_t slot = 100; slot < 100 + kLegCount; ++slot) {
+    SetLeg& moving_leg = legs.emplace_back(make_leg(slot));
+    submit_command(moving_leg);
+    receive_frame(make_engine_frame(moving_leg, make_rtp(1)));
+    moving_leg.pin_token = PinToken{slot + 5000};
+    submit_command(moving_leg);
+    receive_frame(make_engine_frame(moving_leg, make_rtp(100)));
+  }
+  events.clear();
+  advance_time(RepinHold::kDuration);
+  EXPECT_EQ(get_events<MappingProposal>().size(), 256U);
+
+  // A second source under the same pin.
+  Frame rtp = make_rtp(7);
+  ++rtp[packet::kRtpHeaderSize - 1];
+  receive_frame(make_engine_frame(legs.back(), rtp));
+  EXPECT_EQ(get_events<MappingProposal>().at(256).slot, legs.back().slot);
+  advance_time(50ms);
+  EXPECT_EQ(get_events<MappingProposal>().size(), kLegCount + 1);
 }
 
 }  // namespace
