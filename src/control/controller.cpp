@@ -112,7 +112,7 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   if (const auto* reply = std::get_if<dataplane::ProbeReply>(&event); reply != nullptr && !dataplane_role_.is_active) {
     // No media packet accompanies a standby's probe, so each reply counts as progress.
     if (const rules::Engine* engine = find_replying_engine(get_table(), *reply))
-      standby_health_.record_reply(*engine, reply->sequence_number, reply->sequence_number, now);
+      standby_health_.record_reply(*engine, reply->follows_lost_probe, reply->sequence_number, now);
   }
   if (!executor_) return;
 

@@ -252,6 +252,8 @@ struct ProbeReply {
   // The probe came from a virtual IP, which a guard passes only under the epoch that it knows.
   bool has_crossed_guard = false;
   ProbeLoss loss;
+  // The previous probe was sent, and has had no reply. Sequence numbers do not show that: a late worker skips some.
+  bool follows_lost_probe = false;
 };
 
 // Reported by the active at least once per kIdleReportInterval for each leg whose SBC side has sent nothing for

@@ -146,7 +146,8 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
   if (sequence_number < engine.min_reply_sequence_number) return;
   ProbeHistory& history = histories_[to_underlying(reply->echo.engine)];
   const bool was_silent = is_silent(to_underlying(reply->echo.engine));
-  history.loss.record_reply(count_unanswered_probes(to_underlying(reply->echo.engine), sequence_number), context_.now);
+  const std::uint64_t lost_count = count_unanswered_probes(to_underlying(reply->echo.engine), sequence_number);
+  history.loss.record_reply(lost_count, context_.now);
   engine.min_reply_sequence_number = sequence_number + 1;
   // The next round may be late, if the control thread is.
   if (was_silent) publish_engine_counts();
@@ -164,7 +165,8 @@ void EngineTable::handle_probe_reply(Endpoint source, Endpoint destination, Byte
                                   .epoch = reply->epoch,
                                   .consumed_packet_count = reply->consumed_packet_count,
                                   .has_crossed_guard = has_crossed_guard,
-                                  .loss = history.loss.get_loss()});
+                                  .loss = history.loss.get_loss(),
+                                  .follows_lost_probe = lost_count > 0});
 }
 
 // An RTP packet of no call. It advances the engine's consumed_packet_count even when the engine has no calls.

@@ -45,11 +45,10 @@ HealthMonitor::HealthMonitor(const HealthConfig& config)
       crash_timeout_{config.min_timeout, config.max_timeout},
       media_timeout_{std::min(kMediaTimeoutFactor * config.min_timeout, config.max_timeout), config.max_timeout} {}
 
-void HealthMonitor::record_reply(const rules::Engine& engine, std::uint64_t sequence_number,
+void HealthMonitor::record_reply(const rules::Engine& engine, bool follows_lost_probe,
                                  std::uint64_t consumed_packet_count, TimePoint now) {
   EngineHealth& health = get_health(engine, now);
-  health.has_lost_probe |= health.consumed_packet_count && sequence_number > health.sequence_number + 1;
-  health.sequence_number = sequence_number;
+  health.has_lost_probe |= health.consumed_packet_count && follows_lost_probe;
   health.is_stalled = health.consumed_packet_count && consumed_packet_count <= *health.consumed_packet_count;
   health.has_answered_while_suspect |= is_suspect(health);
   if (health.is_stalled) return;

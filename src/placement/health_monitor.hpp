@@ -51,7 +51,7 @@ class HealthMonitor {
  public:
   explicit HealthMonitor(const HealthConfig& config);
 
-  void record_reply(const rules::Engine& engine, std::uint64_t sequence_number, std::uint64_t consumed_packet_count,
+  void record_reply(const rules::Engine& engine, bool follows_lost_probe, std::uint64_t consumed_packet_count,
                     TimePoint now);
 
   // Continues from what `standby` has observed before this relay became active. An engine that was silent there is down
@@ -117,8 +117,6 @@ class HealthMonitor {
     // From its registration.
     Duration min_timeout{};
     std::optional<std::uint64_t> consumed_packet_count;
-    // Of the latest probe that it has answered.
-    std::uint64_t sequence_number = 0;
     // A probe or a reply has been lost since its last progress.
     bool has_lost_probe = false;
     bool has_progressed = false;

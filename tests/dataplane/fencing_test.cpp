@@ -157,6 +157,19 @@ TEST_F(FencingTest, ProbesFromTheAddressOfItsRole) {
   EXPECT_TRUE(get_events<ProbeReply>().at(1).has_crossed_guard);
 }
 
+TEST_F(FencingTest, AProbeThatALateWorkerHasSkippedDoesNotCountAsLost) {
+  activate_relay();
+  const auto answer_probe = [&](std::uint64_t sequence_number) {
+    submit_command(SendProbes{sequence_number});
+    receive_frame(make_probe_reply(kEpoch, sent.probes.back().header.source));
+    return get_events<ProbeReply>().back();
+  };
+  answer_probe(1);
+  EXPECT_FALSE(answer_probe(3).follows_lost_probe);
+  submit_command(SendProbes{4});
+  EXPECT_TRUE(answer_probe(5).follows_lost_probe);
+}
+
 TEST_F(FencingTest, IgnoresReplayedAndUnauthenticatedProbeReplies) {
   activate_relay();
   const Frame reply = probe_engine(kEpoch);

@@ -38,9 +38,8 @@ class HealthMonitorTest : public testing::Test {
         std::uint64_t& consumed_count = consumed_counts.at(engine.record.index());
         consumed_count += behavior == '+' || behavior == 'c' ? 1 : 0;
         const bool answers = behavior != '-' && behavior != 'm' && behavior != 'l';
-        std::uint64_t& sequence_number = sequence_numbers.at(engine.record.index());
-        sequence_number += answers || behavior == 'l' ? 1 : 0;
-        if (answers) monitor.record_reply(engine, sequence_number, consumed_count, now);
+        const bool follows_lost_probe = std::exchange(has_lost_probe.at(engine.record.index()), behavior == 'l');
+        if (answers) monitor.record_reply(engine, follows_lost_probe, consumed_count, now);
         const ControlState state{.has_answered = behavior != '-' && behavior != 'l'};
         monitor.record_control_state(engine, behavior == 'c' ? std::nullopt : std::optional(state), now);
       }
@@ -58,7 +57,7 @@ class HealthMonitorTest : public testing::Test {
   HealthMonitor monitor{config};
   std::vector<rules::Engine> engines;
   std::array<std::uint64_t, 8> consumed_counts{};
-  std::array<std::uint64_t, 8> sequence_numbers{};
+  std::array<bool, 8> has_lost_probe{};
   bool has_capacity_shortage = false;
   Duration round_duration = config.probe_interval;
   TimePoint now;

@@ -51,7 +51,7 @@ const rules::Engine* find_replying_engine(const rules::RuleTable& table, const d
 void EngineSupervisor::handle_probe_reply(const dataplane::ProbeReply& reply, TimePoint now) {
   if (const rules::Engine* engine = find_replying_engine(state_.get_table(), reply)) {
     losses_.record_loss(*engine, reply.loss);
-    health_.record_reply(*engine, reply.sequence_number, reply.consumed_packet_count, now);
+    health_.record_reply(*engine, reply.follows_lost_probe, reply.consumed_packet_count, now);
   }
 }
 
