@@ -34,6 +34,8 @@ constexpr Duration kCommitNoticeDelay = 2ms;
 constexpr Duration kMaxEntryDelay = 1ms;
 // Like the time after which the silence of all engines is an outage.
 constexpr Duration kFenceTimeout = 1s;
+// They take about 0.5 ms.
+constexpr std::size_t kMaxDeferredMessagesPerPoll = 256;
 
 // Returns whether applying or encoding `transaction` takes longer than a round trip to the standbys.
 bool is_large(const Transaction& transaction) {
@@ -130,7 +132,7 @@ void Controller::handle_dataplane_event(const dataplane::Event& event, TimePoint
   if (const auto* report = std::get_if<dataplane::CandidateHeard>(&event)) handle_candidate(*report);
   // An SBC sends nothing before it has the response, so a delayed one restarts the idle timers.
   if (const auto* report = std::get_if<dataplane::LegIdle>(&event);
-      report != nullptr && now >= responses_.get_last_delay_time(now) + config_.idle_timeout) {
+      report != nullptr && !defers_requests(now) && now >= responses_.get_last_delay_time(now) + config_.idle_timeout) {
     executor_->calls.handle_idle_leg(*report, now);
   }
   if (const auto* report = std::get_if<dataplane::FenceConfirmed>(&event);
@@ -162,6 +164,7 @@ TimePoint Controller::poll(TimePoint now) {
     commit_deferred_mappings(now);
     run_round(now);
   }
+  if (!has_repin_priority(now)) dispatch_deferred_messages(kMaxDeferredMessagesPerPoll);
   if (executor_) decide_tentative_changes(now);
   if (executor_) active_->claims.get_node().poll(dataplane_role_.is_active && effects_.has_lease(assignment_.epoch));
   if (!state_.get_transaction().responses.empty()) commit_deferred_mappings(now);
@@ -192,7 +195,7 @@ TimePoint Controller::poll(TimePoint now) {
     progress_ = progress;
     effects_.report_progress(std::move(progress));
   }
-  if (replica_.has_sendable_chunk()) return now;
+  if (replica_.has_sendable_chunk() || (defers_requests(now) && !has_repin_priority(now))) return now;
   const TimePoint switchover_time = switchover_confirmation_time_ > now
                                         ? switchover_confirmation_time_
                                         : switchover_confirmation_time_ + kMaxSwitchoverSyncDelay;
@@ -288,10 +291,7 @@ void Controller::update_executor() {
         EngineSupervisor(config_, state_, engine_links_, active_->sessions, active_->tokens));
   }
   active_->claims.apply_config(assignment_.feature_level);
-  // An error would only have closed the connection.
-  for (auto& [connection, message] : std::exchange(active_->deferred_messages, {})) {
-    std::ignore = dispatch_engine_message(connection, message);
-  }
+  dispatch_deferred_messages();
 }
 
 void Controller::advance_time(TimePoint now) {
@@ -359,7 +359,7 @@ void Controller::run_round(TimePoint now) {
   } else {
     standby_health_.finish_round(get_table().get_engines(), get_probe_interval(), now);
   }
-  retry_waiting_requests(now);
+  if (!defers_requests(now)) retry_waiting_requests(now);
 }
 
 void Controller::supervise_engines(TimePoint now) {

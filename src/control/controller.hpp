@@ -27,6 +27,9 @@ class Controller {
   void handle_request(RequestId id, Request request, TimePoint now);
   // Like handle_request for each, but their cache misses overlap. It moves from `requests`.
   void handle_requests(std::span<std::pair<RequestId, Request>> requests, TimePoint now);
+  // Returns whether the caller should keep requests queued, because a re-pin needs the thread. They would overtake
+  // the recording reports that wait for it.
+  bool defers_requests(TimePoint now) const;
   // Ignores ControlDatagram and HigherEpochSeen, which are for the ng front end and the coordinator.
   void handle_dataplane_event(const dataplane::Event& event, TimePoint now);
 
@@ -74,7 +77,8 @@ class Controller {
     rules::Revision committed_revision = 0;
     bool inherits_direct_calls = false;
     // What arrived during a switchover and would change the table. It is handled if the switchover is canceled.
-    std::vector<std::pair<ConnectionId, proto::EngineMessage>> deferred_messages;
+    // Also the recording reports that wait for a re-pin.
+    std::deque<std::pair<ConnectionId, proto::EngineMessage>> deferred_messages;
   };
 
   // Exists while this relay may execute commands: like ActiveState, except while it hands over.
@@ -112,6 +116,8 @@ class Controller {
 
   // These are in controller_messages.cpp.
   Result<> dispatch_engine_message(ConnectionId connection, proto::EngineMessage& message);
+  bool has_repin_priority(TimePoint now) const;
+  void dispatch_deferred_messages(std::size_t max_count = SIZE_MAX);
 
   // These are in controller_claims.cpp.
   void handle_candidate(const dataplane::CandidateHeard& report);

@@ -15,10 +15,35 @@ Result<> Controller::handle_engine_message(ConnectionId connection, std::string_
     return make_error("{} bytes are not an EngineMessage", message.size());
   }
   advance_time(now);
+  // Each recorded call of a re-pin reports its new file. Only the client of a tentative change waits for that.
+  if (decoded.has_recording_report() && executor_ && defers_requests(now) &&
+      get_table().find_undo_record(LegSlot{decoded.recording_report().first_leg_slot()}) == nullptr) {
+    active_->deferred_messages.emplace_back(connection, std::move(decoded));
+    return {};
+  }
   return dispatch_engine_message(connection, decoded);
 }
 
+bool Controller::has_repin_priority(TimePoint now) const {
+  return executor_ && repin_window_.has_priority(executor_->engines.has_planned_moves(), now);
+}
+
+bool Controller::defers_requests(TimePoint now) const {
+  return has_repin_priority(now) || (executor_ && !active_->deferred_messages.empty());
+}
+
+void Controller::dispatch_deferred_messages(std::size_t max_count) {
+  for (std::size_t count = 0; count < max_count && executor_ && !active_->deferred_messages.empty(); ++count) {
+    auto [connection, message] = std::move(active_->deferred_messages.front());
+    active_->deferred_messages.pop_front();
+    // An error would only have closed the connection.
+    std::ignore = dispatch_engine_message(connection, message);
+    if (state_.is_entry_full()) append_transaction(poll_time_);
+  }
+}
+
 void Controller::handle_engine_disconnection(ConnectionId connection) {
+  dispatch_deferred_messages();
   engine_links_.handle_disconnection(connection);
 }
 

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <string_view>
 
+#include "common/prefetch.hpp"
 #include "placement/codec_requirements.hpp"
 
 namespace pomona::placement {
@@ -138,11 +139,13 @@ std::vector<Move> plan_moves(std::span<const rules::Rule* const> calls, Capacity
                              absl::FunctionRef<bool(EngineIndex)> is_preferred) {
   std::vector<std::pair<std::uint64_t, const rules::Rule*>> ranked_calls;
   ranked_calls.reserve(calls.size());
-  for (const rules::Rule* rule : calls) {
+  const auto prefetch_cost = [](const rules::Rule* rule) { prefetch_line(&rule->cost); };
+  process_with_prefetch(calls, prefetch_cost, [&](const rules::Rule* rule) {
     ranked_calls.emplace_back(static_cast<std::uint64_t>(rule->is_emergency) << 32 | rule->cost, rule);
-  }
+  });
   const auto get_rank = [](const auto& entry) { return entry.first; };
-  std::ranges::stable_sort(ranked_calls, std::greater<>(), get_rank);
+  if (!std::ranges::is_sorted(ranked_calls, std::greater<>(), get_rank))
+    std::ranges::stable_sort(ranked_calls, std::greater<>(), get_rank);
 
   std::vector<Move> moves;
   moves.reserve(calls.size());

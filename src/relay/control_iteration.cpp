@@ -41,9 +41,10 @@ TimePoint ControlIteration::run_iteration() {
   // Read after the events, because a drain interval counts from the time at which its barrier is handled.
   const TimePoint now = record_progress();
   handle_dataplane_events(now);
-  const bool has_more_requests =
-      now >= first_view_deadline_ && requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
+  const bool has_more_requests = now >= first_view_deadline_ && !controller_.defers_requests(now) &&
+                                 requests_.take_requests(kMaxRequestsPerIteration, now, request_batch_);
   controller_.handle_requests(request_batch_, now);
+  request_batch_.clear();
   const TimePoint controller_time = controller_.poll(record_progress());
   const TimePoint next_poll_time = std::min(controller_time, links_.poll(record_progress()));
 

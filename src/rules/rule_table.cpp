@@ -5,6 +5,7 @@
 
 #include "common/bytes.hpp"
 #include "common/keyed_hash.hpp"
+#include "rules/prefetch.hpp"
 #include "rules/snapshot.hpp"
 
 namespace pomona::rules {
@@ -288,19 +289,20 @@ void RuleTable::erase_rule(LegSlot first_slot, GroupTime now, TableObserver& obs
 
 void RuleTable::set_pins(const proto::SetPins& command, GroupTime now, TableObserver& observer) {
   ++placement_version_;
-  const auto get_slot = [&](int index) { return LegSlot{command.slots(std::min(index, command.slots_size() - 1))}; };
-  for (int index = 0; index < command.slots_size(); ++index) {
-    prefetch_slot(get_slot(index + 2 * kPrefetchDistance));
-    prefetch_rule(get_slot(index + kPrefetchDistance));
-    Rule& rule = modify_rule(get_slot(index));
-    const Pin previous_pin = rule.pin;
-    get_call_set(rule).remove_rule(rule);
-    rule.pin = {static_cast<EngineIndex>(command.engines(index)), PinToken{command.pin_tokens(index)}};
-    rule.revision = revision_;
-    record_pin_change(rule, previous_pin, now);
-    get_call_set(rule).add_rule(rule);
-    observer.handle_pin_change(rule, previous_pin);
-  }
+  const auto get_slot = [](std::uint32_t slot) { return LegSlot{slot}; };
+  int index = 0;
+  process_with_rule_prefetch(
+      *this, std::span(command.slots().data(), command.slots_size()), get_slot, [&](std::uint32_t slot) {
+        Rule& rule = modify_rule(LegSlot{slot});
+        const Pin previous_pin = rule.pin;
+        get_call_set(rule).remove_rule(rule);
+        rule.pin = {static_cast<EngineIndex>(command.engines(index)), PinToken{command.pin_tokens(index)}};
+        rule.revision = revision_;
+        record_pin_change(rule, previous_pin, now);
+        get_call_set(rule).add_rule(rule);
+        observer.handle_pin_change(rule, previous_pin);
+        ++index;
+      });
 }
 
 void RuleTable::record_pin_change(Rule& rule, Pin previous_pin, GroupTime now) {

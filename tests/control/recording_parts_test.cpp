@@ -47,5 +47,19 @@ TEST_F(RecordingPartsTest, ReportThatFollowsAMoveIsListedUnderItsEngine) {
   EXPECT_THAT(list_parts(), ElementsAre(FieldsAre("0", "late")));
 }
 
+TEST_F(RecordingPartsTest, ReportsAndRequestsWaitForTheCommitOfARepin) {
+  const rules::Pin pin = get_rule("a").pin;
+  relays[1]->is_running = engines[0]->consumes_media = false;
+  wait_until([&] { return get_rule("a").pin != pin; });
+  report_paths({"deferred"});
+  advance_time(5ms);
+  EXPECT_TRUE(get_rule("a").recordings.empty());
+  EXPECT_TRUE(get_active().controller.defers_requests(now));
+  relays[1]->is_running = true;
+  EXPECT_LT(wait_until([&] { return !get_active().controller.defers_requests(now); }), 10ms);
+  ASSERT_FALSE(get_rule("a").recordings.empty());
+  EXPECT_EQ(get_rule("a").recordings.front().path(), "deferred");
+}
+
 }  // namespace
 }  // namespace pomona::control

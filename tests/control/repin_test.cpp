@@ -158,6 +158,28 @@ TEST(EngineLinks, RepinDefersActivationForALimitedTime) {
   EXPECT_LT(delay, 150ms);
 }
 
+TEST(RepinWindow, HasPriorityWhileItIsOpenOrAboutToCommit) {
+  RepinWindow window;
+  const TimePoint now{1s};
+  EXPECT_FALSE(window.has_priority(/*has_planned_moves=*/false, now));
+  window.record_batch(RepinWindow::kBatchSize, now);
+  EXPECT_TRUE(window.has_priority(/*has_planned_moves=*/true, now));
+  EXPECT_TRUE(window.has_priority(/*has_planned_moves=*/false, now));
+  window.record_commit(RepinWindow::kBatchSize, 7);
+  EXPECT_FALSE(window.has_priority(/*has_planned_moves=*/false, now));
+  window.record_batch(RepinWindow::kWindowSize, now);
+  EXPECT_FALSE(window.has_priority(/*has_planned_moves=*/true, now));
+}
+
+TEST(RepinWindow, ALongRepinLosesItsPriority) {
+  RepinWindow window;
+  const TimePoint start_time{1s};
+  for (Duration offset{}; offset < 300ms; offset += 30ms) {
+    window.record_batch(1, start_time + offset);
+    EXPECT_EQ(window.has_priority(/*has_planned_moves=*/true, start_time + offset), offset < 100ms);
+  }
+}
+
 TEST(RepinWindow, FullWindowOpensWithABarrierOrAfterATimeout) {
   RepinWindow window;
   const TimePoint now{1s};

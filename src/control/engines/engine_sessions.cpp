@@ -5,10 +5,12 @@
 #include <algorithm>
 
 #include "common/engine_protocol.hpp"
-#include "common/stack_message.hpp"
+#include "rules/prefetch.hpp"
 
 namespace pomona::control {
 namespace {
+
+using google::protobuf::internal::WireFormatLite;
 
 // A call that has moved has two sessions until the old engine learns of it.
 constexpr Duration kMaxMoveDelay = 32ms;
@@ -31,45 +33,73 @@ const rules::Rule* find_listed_rule(const rules::RuleTable& table, const proto::
   return table.find_rule(rules::CallKey{inventory.call_keys(index)});
 }
 
-// Omits signaling_state, which no engine reads, and which is most of an ng call. Parsing `call` would delay a re-pin.
-void copy_call_for_engine(std::string_view call, std::string& output) {
-  using google::protobuf::internal::WireFormatLite;
+// Returns the parts of `call` before and after signaling_state, which no engine reads, and which is most of an ng call.
+std::array<std::string_view, 2> omit_signaling_state(std::string_view call) {
   google::protobuf::io::CodedInputStream input(to_bytes(call).data(), static_cast<int>(call.size()));
-  output.assign(call);
   for (int start = 0; const std::uint32_t tag = input.ReadTag(); start = input.CurrentPosition()) {
-    if (!WireFormatLite::SkipField(&input, tag)) return;
-    if (WireFormatLite::GetTagFieldNumber(tag) != proto::Call::kSignalingStateFieldNumber) continue;
-    output.erase(start, input.CurrentPosition() - start);
-    return;
+    if (!WireFormatLite::SkipField(&input, tag)) break;
+    if (WireFormatLite::GetTagFieldNumber(tag) == proto::Call::kSignalingStateFieldNumber)
+      return {call.substr(0, start), call.substr(input.CurrentPosition())};
   }
+  return {call, {}};
 }
 
-void encode_session(const rules::Rule& rule, GroupTime now, proto::Session& session) {
-  session.set_pin_token(to_underlying(rule.pin.token));
-  copy_call_for_engine(rule.call.get_bytes(), *session.mutable_call());
-  for (const rules::Leg& leg : rule.get_engine_legs()) session.add_leg_slots(to_underlying(leg.slot));
-  session.set_elapsed_us(std::max(now - rule.service_start_time, GroupTime{}).count());
-  session.set_version(rule.version);
-  session.set_inventory_version(rule.version);
-  session.set_call_key(to_underlying(rule.get_key()));
+// Writes the tag and the length of a field that has `size` bytes, and returns the end of what it has written.
+std::uint8_t* write_field_header(int field_number, std::size_t size, std::uint8_t* output) {
+  return WireFormatLite::WriteUInt32NoTagToArray(
+      size, WireFormatLite::WriteTagToArray(field_number, WireFormatLite::WIRETYPE_LENGTH_DELIMITED, output));
+}
+
+// Appends a RelayMessage that has only the Session of `rule`, with `pin_token` and the serialized `call`. Concatenated
+// messages parse as one. The generated serializer takes twice as long, which a re-pin would add to the gap.
+void append_session(const rules::Rule& rule, PinToken pin_token, std::string_view call, bool is_tentative,
+                    GroupTime now, std::string& output) {
+  using proto::Session;
+  constexpr std::size_t kMaxFieldSize = 11;
+  const auto [call_prefix, call_suffix] = omit_signaling_state(call);
+  std::array<std::uint8_t, (8 + kMaxLegCount) * kMaxFieldSize> fields;
+  std::uint8_t* end =
+      WireFormatLite::WriteFixed64ToArray(Session::kPinTokenFieldNumber, to_underlying(pin_token), fields.data());
+  std::size_t slots_size = 0;
+  for (const rules::Leg& leg : rule.get_engine_legs())
+    slots_size += WireFormatLite::UInt32Size(to_underlying(leg.slot));
+  end = write_field_header(Session::kLegSlotsFieldNumber, slots_size, end);
+  for (const rules::Leg& leg : rule.get_engine_legs())
+    end = WireFormatLite::WriteUInt32NoTagToArray(to_underlying(leg.slot), end);
+  end = WireFormatLite::WriteUInt64ToArray(Session::kElapsedUsFieldNumber,
+                                           std::max(now - rule.service_start_time, GroupTime{}).count(), end);
+  end = WireFormatLite::WriteUInt64ToArray(Session::kVersionFieldNumber, rule.version, end);
+  end = WireFormatLite::WriteFixed64ToArray(Session::kCallKeyFieldNumber, to_underlying(rule.get_key()), end);
+  end = WireFormatLite::WriteFixed64ToArray(Session::kInventoryVersionFieldNumber, rule.version, end);
+  if (is_tentative) end = WireFormatLite::WriteBoolToArray(Session::kIsTentativeFieldNumber, true, end);
+  end = write_field_header(Session::kCallFieldNumber, call_prefix.size() + call_suffix.size(), end);
+  const std::size_t size = end - fields.data() + call_prefix.size() + call_suffix.size();
+
+  std::array<std::uint8_t, kMaxFieldSize> session_header;
+  std::uint8_t* const session_end =
+      write_field_header(proto::SessionBatch::kSessionsFieldNumber, size, session_header.data());
+  std::array<std::uint8_t, 2 * kMaxFieldSize> headers;
+  std::uint8_t* const batch_end = write_field_header(proto::RelayMessage::kSessionBatchFieldNumber,
+                                                     session_end - session_header.data() + size, headers.data());
+  output.append(to_string_view(Bytes(headers.data(), std::copy(session_header.data(), session_end, batch_end))));
+  output.append(to_string_view(Bytes(fields.data(), end))).append(call_prefix).append(call_suffix);
 }
 
 }  // namespace
 
 void EngineSessions::encode_changes() {
   std::vector<SessionChange>& changes = state_.get_transaction().session_changes;
-  const auto prefetch_rule = [&](const SessionChange& change) {
-    if (change.type == SessionChange::Type::update) table_.prefetch_rule(get_first_slot(change.call_key));
-  };
-  process_with_prefetch(std::span(changes), prefetch_rule, [&](const SessionChange& change) { add_change(change); });
+  const auto get_slot = [](const SessionChange& change) { return get_first_slot(change.call_key); };
+  rules::process_with_rule_prefetch(table_, std::span(changes), get_slot,
+                                    [&](const SessionChange& change) { add_change(change); });
   changes.clear();
-  for (const auto& [engine, batch] : batches_) send_batch(table_.get_engine(engine).record.incarnation(), batch);
+  for (auto& [engine, batch] : batches_) send_batch(table_.get_engine(engine).record.incarnation(), std::move(batch));
   batches_.clear();
 }
 
 void EngineSessions::add_change(const SessionChange& change) {
   if (change.type != SessionChange::Type::update) {
-    Batch& batch = batches_[change.pin.engine];
+    Batch& batch = find_or_add_batch(change.pin.engine);
     batch.ended_pin_tokens.push_back(change.pin.token);
     batch.has_move |= change.type == SessionChange::Type::move;
     return;
@@ -77,45 +107,38 @@ void EngineSessions::add_change(const SessionChange& change) {
   const rules::Rule* rule = table_.find_rule(change.call_key);
   // A later change of the same entry has then replaced this one.
   if (rule == nullptr || rule->pin != change.pin) return;
-  Batch& batch = batches_[change.pin.engine];
-  batch.sessions.push_back(rule);
+  add_session(*rule, find_or_add_batch(change.pin.engine));
+}
+
+EngineSessions::Batch& EngineSessions::find_or_add_batch(EngineIndex engine) {
+  const auto [entry, is_new] = batches_.try_emplace(engine);
+  if (is_new)
+    entry->second.connection = links_.find_reconciled_connection(table_.get_engine(engine).record.incarnation());
+  return entry->second;
+}
+
+void EngineSessions::add_session(const rules::Rule& rule, Batch& batch) {
   batch.needs_receipt = true;
+  if (!batch.connection) return;
+  if (batch.pages.back().size() >= kEngineMessagePageSize) batch.pages.emplace_back();
+  append_session(rule, rule.pin.token, rule.call.get_bytes(), table_.find_undo_record(rule.get_first_slot()) != nullptr,
+                 state_.get_time(), batch.pages.back());
 }
 
-void EngineSessions::send_batch(std::uint64_t incarnation, const Batch& batch) {
+void EngineSessions::send_batch(std::uint64_t incarnation, Batch batch) {
   if (batch.needs_receipt) links_.request_inventory(incarnation);
-  // Otherwise the reconciliation sends the changes. Before it, a new session could exceed the engine's capacity.
-  const std::optional<ConnectionId> connection = links_.find_reconciled_connection(incarnation);
-  if (!connection) return;
-  if (batch.needs_receipt) links_.expect_receipt(*connection);
-  for (std::string& payload : encode_batch(batch)) {
-    state_.get_transaction().engine_messages.push_back({*connection, std::move(payload), get_max_delay(batch)});
+  if (!batch.connection) return;
+  if (batch.needs_receipt) links_.expect_receipt(*batch.connection);
+  for (std::string& page : batch.pages) {
+    proto::RelayMessage message = links_.create_message();
+    proto::SessionBatch& fields = *message.mutable_session_batch();
+    if (&page == &batch.pages.front()) {
+      for (const PinToken token : batch.ended_pin_tokens) fields.add_ended_pin_tokens(to_underlying(token));
+    }
+    if (&page == &batch.pages.back() && batch.needs_receipt) fields.set_revision(table_.get_revision());
+    message.AppendToString(&page);
+    state_.get_transaction().engine_messages.push_back({*batch.connection, std::move(page), get_max_delay(batch)});
   }
-}
-
-// Concatenated messages parse as one, so a single Session object serves all the entries.
-std::vector<std::string> EngineSessions::encode_batch(const Batch& batch) const {
-  const std::string header = links_.create_message().SerializeAsString();
-  std::vector<std::string> payloads{header};
-  StackMessage<proto::RelayMessage> message;
-  proto::SessionBatch& fields = *message->mutable_session_batch();
-  const auto append_fields = [&] {
-    message->AppendToString(&payloads.back());
-    fields.Clear();
-  };
-
-  for (const PinToken token : batch.ended_pin_tokens) fields.add_ended_pin_tokens(to_underlying(token));
-  const auto prefetch_rule = [](const rules::Rule* rule) { prefetch_bytes(rule, sizeof(rules::Rule)); };
-  process_with_prefetch(std::span(batch.sessions), prefetch_rule, [&](const rules::Rule* rule) {
-    if (payloads.back().size() >= kEngineMessagePageSize) payloads.push_back(header);
-    proto::Session& session = *fields.add_sessions();
-    encode_session(*rule, state_.get_time(), session);
-    session.set_is_tentative(table_.find_undo_record(rule->get_first_slot()) != nullptr);
-    append_fields();
-  });
-  if (batch.needs_receipt) fields.set_revision(table_.get_revision());
-  append_fields();
-  return payloads;
 }
 
 Duration EngineSessions::get_max_delay(const Batch& batch) const {
@@ -130,7 +153,7 @@ Result<> EngineSessions::reconcile_engine(std::uint64_t incarnation, const proto
   encode_changes();
   links_.mark_reconciled(incarnation);
   const rules::Engine* engine = table_.find_engine(incarnation);
-  Batch batch{.needs_receipt = true};
+  Batch batch{.connection = links_.find_reconciled_connection(incarnation), .needs_receipt = true};
   // Indexed like the engine's CallSet.
   std::vector<bool> is_current(engine != nullptr ? engine->calls.rules.size() : 0);
   // An engine that has had no batch of this epoch can have a version of this epoch only from a change that was lost
@@ -150,10 +173,14 @@ Result<> EngineSessions::reconcile_engine(std::uint64_t incarnation, const proto
       batch.ended_pin_tokens.push_back(token);
     }
   }
+  std::vector<const rules::Rule*> missing_rules;
   for (std::size_t index = 0; index < is_current.size(); ++index) {
-    if (!is_current[index]) batch.sessions.push_back(engine->calls.rules[index]);
+    if (!is_current[index]) missing_rules.push_back(engine->calls.rules[index]);
   }
-  send_batch(incarnation, batch);
+  const auto prefetch_rule = [](const rules::Rule* rule) { prefetch_bytes(rule, sizeof(rules::Rule)); };
+  process_with_prefetch(std::span(missing_rules), prefetch_rule,
+                        [&](const rules::Rule* rule) { add_session(*rule, batch); });
+  send_batch(incarnation, std::move(batch));
 
   absl::erase_if(receipts_, [&](const auto& entry) { return table_.find_engine(entry.first) == nullptr; });
   absl::flat_hash_set<PinToken>& pending_pin_tokens = receipts_[incarnation].pending_pin_tokens;
@@ -182,17 +209,13 @@ void EngineSessions::start_trial(const rules::Rule& rule, rules::Pin pin) {
   // It takes none of the quota, and leaves no file.
   proto::Call call = rules::parse_call(rule.call);
   call.clear_cost();
-  call.clear_signaling_state();
   call.mutable_service()->clear_record();
   proto::RelayMessage message = links_.create_message();
   message.mutable_session_batch()->set_revision(table_.get_revision());
-  proto::Session& session = *message.mutable_session_batch()->add_sessions();
-  encode_session(rule, state_.get_time(), session);
-  session.set_pin_token(to_underlying(pin.token));
-  session.set_call(call.SerializeAsString());
-  session.set_is_tentative(true);
+  std::string payload = message.SerializeAsString();
+  append_session(rule, pin.token, call.SerializeAsString(), /*is_tentative=*/true, state_.get_time(), payload);
   links_.expect_receipt(*connection);
-  state_.get_transaction().engine_messages.push_back({*connection, message.SerializeAsString()});
+  state_.get_transaction().engine_messages.push_back({*connection, std::move(payload)});
 }
 
 void EngineSessions::end_trial(rules::CallKey key) {

@@ -53,10 +53,13 @@ class EngineSessions {
   bool is_pending(rules::Pin pin) const;
 
  private:
-  // It is valid until the table changes.
   struct Batch {
+    // Empty until the engine has been reconciled, which then sends the changes. Before that, a new session could exceed
+    // its capacity.
+    std::optional<ConnectionId> connection;
     std::vector<PinToken> ended_pin_tokens;
-    std::vector<const rules::Rule*> sessions;
+    // Serialized RelayMessages that have only sessions.
+    std::vector<std::string> pages{1};
     bool has_move = false;
     bool needs_receipt = false;
   };
@@ -67,9 +70,9 @@ class EngineSessions {
   };
 
   void add_change(const SessionChange& change);
-  void send_batch(std::uint64_t incarnation, const Batch& batch);
-  // Returns serialized RelayMessages.
-  std::vector<std::string> encode_batch(const Batch& batch) const;
+  Batch& find_or_add_batch(EngineIndex engine);
+  void add_session(const rules::Rule& rule, Batch& batch);
+  void send_batch(std::uint64_t incarnation, Batch batch);
   Duration get_max_delay(const Batch& batch) const;
   const Receipts* find_receipts(EngineIndex engine) const;
 

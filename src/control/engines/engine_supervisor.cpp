@@ -3,8 +3,9 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <ranges>
 
-#include "common/prefetch.hpp"
+#include "rules/prefetch.hpp"
 
 namespace pomona::control {
 namespace {
@@ -32,7 +33,11 @@ constexpr std::size_t kMaxFailuresPerRound = 512;
 constexpr Duration kRecordingSearchTimeout = 900ms;
 // An engine has accepted or refused a drained call within this time.
 constexpr Duration kDrainSourceRetention = 10s;
-constexpr int kSlotPrefetchDistance = 2 * kPrefetchDistance;
+// A re-pin gives each engine this many legs in turn. The engines then start sessions while the relay works on later
+// ones, and a batch needs a message to only a few engines.
+constexpr std::size_t kLegsPerTurn = 512;
+// The rules of one SetPins command stay in the second-level cache from its construction until it has been applied.
+constexpr std::size_t kMaxMovesPerCommand = 128;
 
 // Returns whether `engine` takes no calls only because an operator has drained it.
 bool is_drained(const rules::Engine& engine) {
@@ -190,71 +195,105 @@ void EngineSupervisor::plan_repin(TimePoint now) {
 
   std::vector<placement::Move> moves = assign_engines(std::move(calls), plan, now);
   assign_drained_engines(moves, now);
-  std::erase_if(moves, [&](const placement::Move& move) {
-    const rules::Pin pin = move.rule->pin;
-    const Duration silence = get_silence(*move.rule, now);
-    // An engine that a call has stalled recovers only without that call.
-    const bool keeps_pin = silence < kUnpinDelay && !isolator_.is_isolated(*move.rule);
-    if (!move.engine && (!pin.is_set() || keeps_pin)) return true;
-    if (silence <= kRepinDeadline) return false;
-    if (overdue_leg_count_ >= kMaxOverdueLegsPerInterval) return true;
-    overdue_leg_count_ += move.rule->get_engine_legs().size();
-    return false;
-  });
-  // Each batch then needs a message to only a few engines. Emergency calls stay first.
-  const auto is_emergency = [](const placement::Move& move) { return move.rule->is_emergency; };
-  std::ranges::stable_sort(std::ranges::partition_point(moves, is_emergency), moves.end(), std::greater<>(),
-                           &placement::Move::engine);
-
   repin_event_ = {{.type = Event::Type::repin,
                    .subject = absl::StrJoin(engine_names, ","),
                    .cause = engine_names.empty() ? "capacity_available" : "engine_down"},
                   failure_time};
-  const auto prefetch_legs = [](const placement::Move& move) { prefetch_line(&move.rule->legs); };
-  process_with_prefetch(std::span(moves), prefetch_legs, [&](const placement::Move& move) {
-    planned_moves_.push_back({move.rule->pin, move.rule->get_first_slot(), move.engine,
-                              move.engine && is_drained(table.get_engine(*move.engine))});
+  queue_moves(moves, now);
+}
+
+bool EngineSupervisor::admit_move(const placement::Move& move, TimePoint now) {
+  const Duration silence = get_silence(*move.rule, now);
+  // An engine that a call has stalled recovers only without that call.
+  const bool keeps_pin = silence < kUnpinDelay && !isolator_.is_isolated(*move.rule);
+  if (!move.engine && (!move.rule->pin.is_set() || keeps_pin)) return false;
+  if (silence <= kRepinDeadline) return true;
+  if (overdue_leg_count_ >= kMaxOverdueLegsPerInterval) return false;
+  overdue_leg_count_ += move.rule->get_engine_legs().size();
+  return true;
+}
+
+void EngineSupervisor::queue_moves(std::span<const placement::Move> moves, TimePoint now) {
+  const rules::RuleTable& table = state_.get_table();
+  // Element 0 has the moves of emergency calls, and the others those of one turn of one engine each.
+  std::vector<std::vector<PlannedMove>> turns(1);
+  std::vector<PlannedMove> unpinning_moves;
+  // By EngineIndex: the element of `turns` that is being filled, and its number of legs.
+  std::vector<std::pair<std::size_t, std::size_t>> open_turns(table.get_engines().size(), {0, kLegsPerTurn});
+  const auto select_turn = [&](const placement::Move& move) -> std::vector<PlannedMove>& {
+    if (move.rule->is_emergency) return turns.front();
+    if (!move.engine) return unpinning_moves;
+    auto& [index, leg_count] = open_turns[to_underlying(*move.engine)];
+    if (leg_count >= kLegsPerTurn) {
+      index = turns.size();
+      leg_count = 0;
+      turns.emplace_back();
+    }
+    leg_count += move.rule->get_engine_legs().size();
+    return turns[index];
+  };
+  const auto prefetch_legs = [](const placement::Move& move) {
+    prefetch_line(&move.rule->pin);
+    prefetch_line(&move.rule->legs);
+  };
+  process_with_prefetch(moves, prefetch_legs, [&](const placement::Move& move) {
+    if (!admit_move(move, now)) return;
+    select_turn(move).push_back({move.rule->pin, move.rule->get_first_slot(), move.engine,
+                                 move.engine && is_drained(table.get_engine(*move.engine))});
   });
+  if (!turns.front().empty()) planned_moves_.push_back(std::move(turns.front()));
+  std::ranges::move(turns | std::views::drop(1), std::back_inserter(planned_moves_));
+  if (!unpinning_moves.empty()) planned_moves_.push_back(std::move(unpinning_moves));
 }
 
 std::size_t EngineSupervisor::execute_planned_moves(std::size_t max_leg_count, TimePoint now) {
   if (planned_moves_.empty()) return 0;
-  const rules::RuleTable& table = state_.get_table();
-  std::vector<std::uint64_t> added_loads(table.get_engines().size());
-  std::vector<placement::Move> moves;
   std::size_t leg_count = 0;
-  for (; !planned_moves_.empty() && leg_count < max_leg_count; planned_moves_.pop_front()) {
-    if (std::ssize(planned_moves_) > kSlotPrefetchDistance) {
-      table.prefetch_slot(planned_moves_[kSlotPrefetchDistance].slot);
-      table.prefetch_rule(planned_moves_[kPrefetchDistance].slot);
-    }
-    const auto& [previous_pin, slot, index, is_fallback] = planned_moves_.front();
-    const rules::Rule* rule = table.find_rule(slot);
-    if (rule == nullptr || rule->pin != previous_pin || rule->get_first_slot() != slot) continue;
-    if (!previous_pin.is_set() && rule->is_direct()) continue;
-    // After a false failure, the remaining calls already have audio again.
-    if (previous_pin.is_set() && health_.is_recovering(table.get_engine(previous_pin.engine))) continue;
-    if (index) {
-      // A new call or a lower quota may have taken the room since the plan. The next round then plans again.
-      const rules::Engine& engine = table.get_engine(*index);
-      std::uint64_t& added_load = added_loads[to_underlying(*index)];
-      if (!(engine.accepts_calls() || (is_fallback && is_drained(engine))) ||
-          engine.calls.load + added_load + rule->cost > engine.record.quota()) {
-        next_repin_time_ = TimePoint::min();
-        continue;
-      }
-      added_load += rule->cost;
-    }
-    moves.push_back({rule, index});
-    leg_count += rule->get_engine_legs().size();
+  while (!planned_moves_.empty() && leg_count < max_leg_count) {
+    const std::span<const PlannedMove> turn = std::span(planned_moves_.front()).subspan(executed_move_count_);
+    const std::size_t count = std::min({turn.size(), kMaxMovesPerCommand, max_leg_count - leg_count});
+    const std::vector<placement::Move> moves = list_valid_moves(turn.first(count));
+    for (const placement::Move& move : moves) leg_count += move.rule->get_engine_legs().size();
+    repin_event_.event.call_count += execute_moves(moves, now);
+    executed_move_count_ = count < turn.size() ? executed_move_count_ + count : 0;
+    if (executed_move_count_ == 0) planned_moves_.pop_front();
   }
-  repin_event_.event.call_count += execute_moves(moves, now);
   if (planned_moves_.empty()) finish_repin();
   return leg_count;
 }
 
+std::vector<placement::Move> EngineSupervisor::list_valid_moves(std::span<const PlannedMove> planned_moves) {
+  const rules::RuleTable& table = state_.get_table();
+  std::vector<std::uint64_t> added_loads(table.get_engines().size());
+  std::vector<placement::Move> moves;
+  moves.reserve(planned_moves.size());
+  rules::process_with_rule_prefetch(
+      table, planned_moves, std::mem_fn(&PlannedMove::slot), [&](const PlannedMove& move) {
+        const auto& [previous_pin, slot, index, is_fallback] = move;
+        const rules::Rule* rule = table.find_rule(slot);
+        if (rule == nullptr || rule->pin != previous_pin || rule->get_first_slot() != slot) return;
+        if (!previous_pin.is_set() && rule->is_direct()) return;
+        // After a false failure, the remaining calls already have audio again.
+        if (previous_pin.is_set() && health_.is_recovering(table.get_engine(previous_pin.engine))) return;
+        if (index) {
+          // A new call or a lower quota may have taken the room since the plan. The next round then plans again.
+          const rules::Engine& engine = table.get_engine(*index);
+          std::uint64_t& added_load = added_loads[to_underlying(*index)];
+          if (!(engine.accepts_calls() || (is_fallback && is_drained(engine))) ||
+              engine.calls.load + added_load + rule->cost > engine.record.quota()) {
+            next_repin_time_ = TimePoint::min();
+            return;
+          }
+          added_load += rule->cost;
+        }
+        moves.push_back({rule, index});
+      });
+  return moves;
+}
+
 void EngineSupervisor::finish_repin() {
   planned_moves_.clear();
+  executed_move_count_ = 0;
   if (repin_event_.event.call_count > 0) state_.get_transaction().events.push_back(std::exchange(repin_event_, {}));
 }
 

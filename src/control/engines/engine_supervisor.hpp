@@ -103,6 +103,12 @@ class EngineSupervisor {
                                               TimePoint now);
   // Replaces planned_moves_.
   void plan_repin(TimePoint now);
+  // Returns whether `move` is due, and counts it if its call is overdue.
+  bool admit_move(const placement::Move& move, TimePoint now);
+  // Fills planned_moves_ with those of `moves` that are due.
+  void queue_moves(std::span<const placement::Move> moves, TimePoint now);
+  // Omits the moves that have become obsolete since the plan, or no longer fit.
+  std::vector<placement::Move> list_valid_moves(std::span<const PlannedMove> planned_moves);
   // Drops the remaining moves, and reports those that were executed.
   void finish_repin();
   // Returns whether `engine` could take the calls of a lossy one.
@@ -131,7 +137,10 @@ class EngineSupervisor {
   TimePoint next_repin_time_;
   // Of the overdue calls whose move was planned in the interval that ends then.
   std::size_t overdue_leg_count_ = 0;
-  std::deque<PlannedMove> planned_moves_;
+  // In the order of their execution. No element is empty.
+  std::deque<std::vector<PlannedMove>> planned_moves_;
+  // Of the first element.
+  std::size_t executed_move_count_ = 0;
   // Describes the re-pin of planned_moves_, and counts its calls.
   PendingEvent repin_event_;
   // Hops through the calls of a draining engine, so that some that fit nowhere do not block the rest.

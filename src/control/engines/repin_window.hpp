@@ -17,9 +17,12 @@ class RepinWindow {
 
   // Returns the earliest time at which another batch may enter.
   TimePoint get_next_batch_time() const;
+  // Returns whether the control thread should leave its other work for later: it can append a batch, or
+  // has no planned move left and is about to release the last batches. That lasts for a limited time.
+  bool has_priority(bool has_planned_moves, TimePoint now) const;
   void record_batch(std::size_t size, TimePoint now);
   // A batch has committed, and the data plane barrier `barrier` follows its commands.
-  void record_commit(std::size_t size, std::uint64_t barrier) { committed_batches_.push_back({size, barrier}); }
+  void record_commit(std::size_t size, std::uint64_t barrier);
   void handle_barrier(std::uint64_t barrier);
 
  private:
@@ -29,7 +32,9 @@ class RepinWindow {
   };
 
   std::size_t pending_size_ = 0;
+  std::size_t uncommitted_size_ = 0;
   TimePoint last_batch_time_;
+  TimePoint priority_end_time_ = TimePoint::min();
   std::deque<CommittedBatch> committed_batches_;
 };
 
