@@ -87,10 +87,10 @@ transmissions while it replays old frames.
 
 ## What stands in the way
 
-- **A switchover without loss.** No relay forwards for about 25 ms: 15 for the final positions, 3 for frames in flight, and the rest for the commit and the voters' sync. The successor's workers hold those frames, and send 0.7 M per second each, while
+- **A switchover without loss.** No relay forwards for about 25 ms: some 15 for the final positions, 3 for frames in flight, and the rest for the commit and the voters' sync. The successor's workers hold those frames, and send 0.7 M per second each, while
   the kernel gets 1.5 M per worker. Once a stream's next packet arrives, the kernel either overtakes the held ones or adds to the backlog. Even sending each leg's frames together would take 190 ms at 30,000 legs per worker, so it overtakes.
   No loss needs a stop of under 7 ms, or the documented worker per 12,000 legs, which is 20 per relay and does not fit on this machine.
-- **6 cores.** Two thirds of the active's workers' time is the position reports. Each takes a leg from the kernel and gives it back, 2.4 M times per second. A third of the XDP program still waits for memory, and the rest is 850 instructions without a hot spot.
+- **6 cores.** About two thirds of the active's workers' time is the position reports. Each takes a leg from the kernel and gives it back, 2.4 M times per second. A third of the XDP program still waits for memory, and the rest is 850 instructions without a hot spot.
   Every figure also grows by about half when all vCPUs are busy.
-- **A stall of 200 ms at the full load is not always survived.** Every stream is then beyond its reported position and needs a commit, so all frames go to the workers, and a frame on that path costs the lab 2.5 times as much. With 3 idle cores, that kept the machine saturated
-  until the end of three runs. At half the load the group was normal again after about 1 s.
+- **A stall of 200 ms at the full load is not always survived.** Every stream is then beyond its reported position and needs a commit, so all frames go to the workers, and a frame on that path costs the lab about twice as much. With 3 idle cores, that kept the machine saturated
+  until the end of three runs. At half the load the group was normal again after about 1 s in one run, and not within the last second of another.
