@@ -25,6 +25,7 @@ def format_report(report: dict[str, Any]) -> str:
         "passed" if report["passed"] else "failed" if report["load"]["generated"] else "load not generated",
         *(f"{name} {count}" for name, count in report["violations"].items() if count),
         "gaps " + "/".join(f"{gap_ms:.0f}" for gap_ms in worst_gaps_ms.values()),
+        "lost " + "/".join(str(fault["lost_packets"]) for fault in report["faults"]),
         f"other {media['worst_unaffected_gap_ms']:.0f}",
         f"Mpps {media['forwarded_packets_per_s'] / 1e6:.1f}",
         f"loss {media['loss_fraction']:.0e}",
