@@ -17,6 +17,8 @@ constexpr Duration kMaxInputDelayInOverload = 10ms;
 // A datagram of this many times the mean size holds the backlog of a stall, which more waiting would lengthen.
 constexpr double kBurstSizeRatio = 1.75;
 constexpr double kDatagramSizeWeight = 0.125;
+// In bytes. A datagram enters its ring in parts of this size, so that the buffers of all outputs stay in the cache.
+constexpr std::size_t kRingPartSize = 4096;
 
 bool verify_sender(Attachment& input, const port::ReceivedDatagram& datagram) {
   // Between bind and connect, a socket can receive a datagram from another queue that is attaching.
@@ -158,7 +160,7 @@ void SegmentWorker::deliver_frame(PortIndex egress, std::uint32_t queue_index, B
   if (!output.writer.has_frames()) unflushed_outputs_.push_back(&output);
   std::uint8_t* buffer = output.writer.allocate_frame(frame.size());
   if (buffer == nullptr) {
-    send_datagram(output);
+    drain_writer(output);
     buffer = output.writer.allocate_frame(frame.size());
   }
   output.oldest_arrival_time = std::min(output.oldest_arrival_time, arrival_time_ ? *arrival_time_ : Clock::now());
@@ -169,23 +171,23 @@ bool SegmentWorker::create_output(std::size_t index) {
   if (index >= attachments_.size() || !attachments_[index]) return false;
   const Attachment& attachment = *attachments_[index];
   outputs_.resize(attachments_.size());
-  const std::size_t datagram_size = attachment.link ? port::kMaxRingDatagramSize : max_datagram_size_;
+  const std::size_t datagram_size = attachment.link ? kRingPartSize : max_datagram_size_;
   outputs_[index] = std::make_unique<Output>(Output{&attachment, {attachment.header, datagram_size}});
   return true;
 }
 
 void SegmentWorker::flush_output() {
-  for (Output* output : unflushed_outputs_) send_datagram(*output);
+  for (Output* output : unflushed_outputs_) finish_output(*output);
   unflushed_outputs_.clear();
 }
 
 std::size_t SegmentWorker::flush_due_output(TimePoint now) {
   return std::erase_if(unflushed_outputs_, [&](Output* output) {
-    const auto size = static_cast<double>(output->writer.get_datagram().size());
+    const auto size = static_cast<double>(output->cursor.pending_size + output->writer.get_datagram().size());
     if (output->next_send_time > now && size < kBurstSizeRatio * output->mean_datagram_size) return false;
     output->mean_datagram_size = std::lerp(output->mean_datagram_size, size, kDatagramSizeWeight);
     output->next_send_time = now + output->attachment->min_send_interval;
-    send_datagram(*output);
+    finish_output(*output);
     return true;
   });
 }
@@ -196,18 +198,41 @@ TimePoint SegmentWorker::get_deadline() {
   return deadline;
 }
 
-void SegmentWorker::send_datagram(Output& output) {
-  const TimePoint now = Clock::now();
-  if (now - output.oldest_arrival_time > max_transit_delay_) {
-    ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
-  } else if (const auto& link = output.attachment->link) {
-    link->get_writer().write_datagram(output.cursor, output.writer.get_datagram(), now);
-    if (link->get_writer().take_wake_request()) output.attachment->socket->send_datagram({});
-  } else {
-    output.attachment->socket->send_datagram(output.writer.get_datagram());
+bool SegmentWorker::check_expiry(TimePoint arrival_time, TimePoint now) {
+  const bool has_expired = now - arrival_time > max_transit_delay_;
+  if (has_expired) ++forwarder_.get_counters()[SegmentCounter::expired_datagrams];
+  return has_expired;
+}
+
+void SegmentWorker::drain_writer(Output& output) {
+  const Bytes datagram = output.writer.get_datagram();
+  const TimePoint arrival_time = std::exchange(output.oldest_arrival_time, TimePoint::max());
+  if (const auto& link = output.attachment->link) {
+    if (link->get_writer().extend_datagram(output.cursor, datagram.subspan(port::kDatagramHeaderSize))) {
+      output.pending_arrival_time = std::min(output.pending_arrival_time, arrival_time);
+    } else {
+      publish_datagram(output);
+      link->get_writer().begin_datagram(output.cursor, datagram);
+      output.pending_arrival_time = arrival_time;
+    }
+  } else if (!check_expiry(arrival_time, Clock::now())) {
+    output.attachment->socket->send_datagram(datagram);
   }
   output.writer.clear_frames();
-  output.oldest_arrival_time = TimePoint::max();
+}
+
+void SegmentWorker::publish_datagram(Output& output) {
+  if (output.cursor.pending_size == 0) return;
+  const TimePoint now = Clock::now();
+  if (check_expiry(output.pending_arrival_time, now)) output.cursor.pending_size = 0;
+  port::RingWriter& ring = output.attachment->link->get_writer();
+  ring.publish_datagram(output.cursor, now);
+  if (ring.take_wake_request()) output.attachment->socket->send_datagram({});
+}
+
+void SegmentWorker::finish_output(Output& output) {
+  drain_writer(output);
+  publish_datagram(output);
 }
 
 }  // namespace pomona::lab

@@ -40,8 +40,11 @@ class SegmentWorker final : public FairMutex, private FrameSink {
  private:
   struct Output {
     const Attachment* attachment;
+    // With a link, it holds only the part of the datagram that is not yet in the ring.
     port::DatagramWriter writer;
+    // Of the frames in `writer`, and of those that are pending in the ring.
     TimePoint oldest_arrival_time = TimePoint::max();
+    TimePoint pending_arrival_time = TimePoint::max();
     TimePoint next_send_time;
     // A moving average, in bytes.
     double mean_datagram_size = 0;
@@ -49,7 +52,12 @@ class SegmentWorker final : public FairMutex, private FrameSink {
   };
 
   void deliver_frame(PortIndex egress, std::uint32_t queue_index, Bytes frame) override;
-  void send_datagram(Output& output);
+  // Empties `output.writer`. The frames may then still wait in the ring, for finish_output().
+  void drain_writer(Output& output);
+  void publish_datagram(Output& output);
+  void finish_output(Output& output);
+  // Counts a drop if it returns true.
+  bool check_expiry(TimePoint arrival_time, TimePoint now);
   bool create_output(std::size_t index);
   bool request_wakes();
   void forward_datagram(Attachment& input, MutableBytes datagram);

@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 #include <sys/mman.h>
-#include <sys/uio.h>
+#include <unistd.h>
 #ifdef __SSE2__
 #include <emmintrin.h>
 #endif
 
 #include <boost/align/align_up.hpp>
+#include <utility>
 
 namespace pomona::port {
 namespace {
@@ -33,16 +34,24 @@ void copy_for_other_core(Bytes input, std::uint8_t* output) {
 #ifdef __SSE2__
   offset = std::min(input.size(), -reinterpret_cast<std::uintptr_t>(output) % kRecordAlignment);
   std::memcpy(output, input.data(), offset);
-  const std::size_t end_offset = input.size() - (input.size() - offset) % kRecordAlignment;
-  for (; offset < end_offset; offset += sizeof(__m128i)) {
-    _mm_stream_si128(reinterpret_cast<__m128i*>(output + offset),
-                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(&input[offset])));
+  for (; offset + kRecordAlignment <= input.size(); offset += kRecordAlignment) {
+    const auto* const source = reinterpret_cast<const __m128i*>(&input[offset]);
+    for (std::size_t index = 0; index < kRecordAlignment / sizeof(__m128i); ++index)
+      _mm_stream_si128(reinterpret_cast<__m128i*>(output + offset) + index, _mm_loadu_si128(source + index));
   }
 #endif
   std::memcpy(output + offset, input.data() + offset, input.size() - offset);
+}
+
+// Orders the non-temporal stores before all later ones.
+void finish_copies() {
 #ifdef __SSE2__
   _mm_sfence();
 #endif
+}
+
+std::size_t get_record_offset(const RingWriter::Cursor& cursor) {
+  return *cursor.chunk_index * kRingChunkSize + cursor.used_size;
 }
 
 }  // namespace
@@ -67,16 +76,12 @@ bool RingStorage::read_data(std::size_t offset, MutableBytes output) const {
   return pread(file_.get(), output.data(), output.size(), data_file_offset_ + offset) == std::ssize(output);
 }
 
-bool RingStorage::write_data(std::size_t offset, Bytes prefix, Bytes body) const {
-  const std::size_t size = prefix.size() + body.size();
-  if (std::uint8_t* const output = find_mapped_data(offset, size)) {
-    std::memcpy(output, prefix.data(), prefix.size());
-    copy_for_other_core(body, output + prefix.size());
+bool RingStorage::write_data(std::size_t offset, Bytes input) const {
+  if (std::uint8_t* const output = find_mapped_data(offset, input.size())) {
+    copy_for_other_core(input, output);
     return true;
   }
-  const std::array<iovec, 2> vectors{{{const_cast<std::uint8_t*>(prefix.data()), prefix.size()},
-                                      {const_cast<std::uint8_t*>(body.data()), body.size()}}};
-  return std::cmp_equal(pwritev(file_.get(), vectors.data(), vectors.size(), data_file_offset_ + offset), size);
+  return pwrite(file_.get(), input.data(), input.size(), data_file_offset_ + offset) == std::ssize(input);
 }
 
 RingWriter::RingWriter(const Descriptor& file, const RingLayout& layout)
@@ -92,21 +97,37 @@ RingWriter::RingWriter(const Descriptor& file, const RingLayout& layout)
   }
 }
 
-void RingWriter::write_datagram(Cursor& cursor, Bytes datagram, TimePoint now) {
-  check_invariant(datagram.size() <= kMaxRingDatagramSize, "a datagram has at most kMaxRingDatagramSize bytes");
-  if (!append_record(cursor, datagram, now)) ++storage_.get_header().drop_count;
+void RingWriter::begin_datagram(Cursor& cursor, Bytes first_part) {
+  check_invariant(first_part.size() <= kMaxRingDatagramSize, "a datagram has at most kMaxRingDatagramSize bytes");
+  cursor.pending_size = 0;
+  const bool has_room = cursor.chunk_index && cursor.used_size + kTimestampSize + first_part.size() <= kRingChunkSize;
+  if ((!has_room && !replace_chunk(cursor)) || !append_part(cursor, first_part)) ++storage_.get_header().drop_count;
 }
 
-bool RingWriter::append_record(Cursor& cursor, Bytes datagram, TimePoint now) {
-  const std::size_t record_size = boost::alignment::align_up(kTimestampSize + datagram.size(), kRecordAlignment);
-  if ((!cursor.chunk_index || cursor.used_size + record_size > kRingChunkSize) && !replace_chunk(cursor)) return false;
-  const std::uint32_t offset = *cursor.chunk_index * kRingChunkSize + cursor.used_size;
-  if (!storage_.write_data(offset, std::bit_cast<std::array<std::uint8_t, kTimestampSize>>(now), datagram) ||
-      !publish_descriptor(cursor, {offset, static_cast<std::uint16_t>(datagram.size()), 0})) {
-    return false;
-  }
-  cursor.used_size += record_size;
+bool RingWriter::extend_datagram(Cursor& cursor, Bytes part) {
+  const std::size_t size = cursor.pending_size + part.size();
+  return cursor.pending_size != 0 && size <= kMaxRingDatagramSize &&
+         cursor.used_size + kTimestampSize + size <= kRingChunkSize && append_part(cursor, part);
+}
+
+bool RingWriter::append_part(Cursor& cursor, Bytes part) {
+  if (!storage_.write_data(get_record_offset(cursor) + kTimestampSize + cursor.pending_size, part)) return false;
+  cursor.pending_size += part.size();
   return true;
+}
+
+void RingWriter::publish_datagram(Cursor& cursor, TimePoint now) {
+  if (cursor.pending_size == 0) return;
+  const RingDescriptor descriptor{static_cast<std::uint32_t>(get_record_offset(cursor)),
+                                  static_cast<std::uint16_t>(std::exchange(cursor.pending_size, 0)), 0};
+  const bool is_written =
+      storage_.write_data(descriptor.offset, std::bit_cast<std::array<std::uint8_t, kTimestampSize>>(now));
+  finish_copies();
+  if (is_written && publish_descriptor(cursor, descriptor)) {
+    cursor.used_size += boost::alignment::align_up(get_record_size(descriptor), kRecordAlignment);
+  } else {
+    ++storage_.get_header().drop_count;
+  }
 }
 
 bool RingWriter::replace_chunk(Cursor& cursor) {

@@ -64,7 +64,7 @@ class RingStorage {
   std::uint8_t* find_mapped_data(std::size_t offset, std::size_t size) const;
   // These two return false if the kernel has no memory.
   bool read_data(std::size_t offset, MutableBytes output) const;
-  bool write_data(std::size_t offset, Bytes prefix, Bytes body) const;
+  bool write_data(std::size_t offset, Bytes input) const;
 
  private:
   const Descriptor& file_;
@@ -80,6 +80,8 @@ class RingWriter {
   struct Cursor {
     std::optional<std::size_t> chunk_index;
     std::size_t used_size = 0;
+    // Of the datagram that has been begun behind `used_size`, and not published. Setting it to 0 discards that.
+    std::size_t pending_size = 0;
     // Follows the last descriptor that was published through this cursor.
     std::uint64_t end_index = 0;
   };
@@ -88,13 +90,22 @@ class RingWriter {
   RingWriter(const Descriptor& file, const RingLayout& layout);
 
   // Drops `datagram` if the ring is full. It has at most kMaxRingDatagramSize bytes. Thread-safe.
-  void write_datagram(Cursor& cursor, Bytes datagram, TimePoint now);
-  // Returns true once for each RingReader::request_wake. Call it after write_datagram.
+  void write_datagram(Cursor& cursor, Bytes datagram, TimePoint now) {
+    begin_datagram(cursor, datagram);
+    publish_datagram(cursor, now);
+  }
+  // The steps of write_datagram, for a thread that cannot keep a whole datagram for each of its rings in its cache.
+  void begin_datagram(Cursor& cursor, Bytes first_part);
+  // Returns false, with nothing changed, if no datagram is pending or it has no room for `part`.
+  bool extend_datagram(Cursor& cursor, Bytes part);
+  // Does nothing if no datagram is pending.
+  void publish_datagram(Cursor& cursor, TimePoint now);
+  // Returns true once for each RingReader::request_wake. Call it after publishing.
   bool take_wake_request();
   std::uint64_t get_drop_count() const { return storage_.get_header().drop_count; }
 
  private:
-  bool append_record(Cursor& cursor, Bytes datagram, TimePoint now);
+  bool append_part(Cursor& cursor, Bytes part);
   bool replace_chunk(Cursor& cursor);
   bool publish_descriptor(Cursor& cursor, RingDescriptor descriptor);
 

@@ -79,6 +79,23 @@ TEST_F(SharedLinkTest, ReadsDatagramsOfMixedSizesWhilePrefetching) {
   EXPECT_EQ(serial_numbers, expected);
 }
 
+TEST_F(SharedLinkTest, PublishesADatagramOnlyAfterItsLastPart) {
+  RingWriter& writer = segment->get_writer();
+  std::vector<std::uint32_t> expected;
+  // They end at the limits of a datagram and of a chunk, and extend beyond the mapped chunks.
+  for (std::uint32_t index = 0; index < 120; ++index) {
+    const std::vector<std::uint32_t> words(100 + 7 * index, expected.emplace_back(index));
+    const Bytes part(reinterpret_cast<const std::uint8_t*>(words.data()), 4 * words.size());
+    EXPECT_FALSE(writer.extend_datagram(cursor, part));
+    writer.begin_datagram(cursor, part);
+    while (writer.extend_datagram(cursor, part)) {
+    }
+    EXPECT_TRUE(index > 0 || !port.get_reader().has_datagram());
+    writer.publish_datagram(cursor, {});
+  }
+  EXPECT_EQ(read_serial_numbers(port), expected);
+}
+
 TEST_F(SharedLinkTest, ANewWriterKeepsTheDatagramsThatAreUnreadOrInUse) {
   write_serial_number(*segment, cursor, 1);
   const auto batch = port.get_reader().read_datagrams();
