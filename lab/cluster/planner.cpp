@@ -261,7 +261,7 @@ class Planner {
     relay.id = static_cast<RelayId>(index % size_.relays);
     relay.groups = {group};
     set_media_address(relay, kMediaNetwork.address + (kRelayAddressOffset + group * 256 + to_underlying(relay.id)));
-    // A direct packet is received and sent once, but passes two workers.
+    // Direct calls have half the packets, but as many legs to report in a switchover, while the audio waits.
     relay.thread_count = count_threads(kRelayBudget, plan_.groups[group].traffic_share, size_.relay_threads);
     if (size_.relay_threads == 0) {
       const double worker_count = std::min({load_.leg_count * plan_.groups[group].traffic_share / kLegsPerWorker,

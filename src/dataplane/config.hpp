@@ -54,8 +54,8 @@ struct DataplaneConfig {
   // to this much latency, and spreads the fixed cost of a system call over more frames.
   Duration batch_interval = 500us;
 
-  // Memory for held frames, divided among the workers; less than 4 GiB. The default lasts 20 ms at 12 M packets/s.
-  std::size_t hold_capacity_bytes = 64 << 20;
+  // Memory for held frames, divided among the workers; less than 4 GiB. The default lasts 20 ms at 24 M packets/s.
+  std::size_t hold_capacity_bytes = 128 << 20;
 
   // The media link counts as down when no ARP request or probe has been answered for this long.
   Duration media_link_timeout = 120ms;
