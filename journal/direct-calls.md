@@ -26,6 +26,7 @@ The first worker writes the tunnel frame that an engine would return, and the se
 A ring of fixed-size frames for each pair of workers would need memory in proportion to the square of the worker count. The queues hold batches instead, which are limited by their total size.
 
 A direct packet therefore costs the workers about as much as the two hops of an engine call. The lab's planner first assumed half of that, and gave 12 M packets/s four workers. They delivered 1.4 M.
+The legs of a call later got [one worker](packet-cost.md#both-legs-on-one-worker).
 
 ## Cost in the kernel
 
