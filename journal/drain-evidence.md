@@ -40,10 +40,9 @@ These were decided by argument, and by the tests that are named.
 
 - A stall of over 1.5 s, or a queue that holds one flow and lets the probe pass. The first looks like loss, and the second like an empty path.
 - A delay beyond the gateway, if the SBC answers no ICMP echo. `drain_interval_ms` must cover it.
-- A relay process that starts during a stall has never resolved the SBC, and so assumes that no packet is on its way there. Its predecessor's packets may be. The fix is to wait for the timeout after a recovery.
 
 ## The simulated stall
 
 The episode `stalled_sbc_path` held the packets to an SBC for up to 1.5 s, mostly with a crash. The commit "Remove the episode with a stalled path" takes it out again, because 2 of its first 25 seeds fail.
-Seed 17 is the last case above, with a single relay. In seed 21 the checker expects a call's last packet within 100 ms of an ng `delete`, which waits for no drain. The port had no new call.
+Seed 17 is [a restart during the stall](bugs/restart-in-a-stall-skips-the-path-check.md), with a single relay. In seed 21 the checker expects a call's last packet within 100 ms of an ng `delete`, which waits for no drain. The port had no new call.
 A first version also failed the check that the cluster settles within 5 s, because one stall lengthens that SBC's drains for 40 s.

@@ -63,8 +63,12 @@ void PathChecker::continue_checks() {
 bool PathChecker::continue_check(Ipv4Address address, TimePoint start_time) {
   const TimePoint now = context_.now;
   const Ipv4Address next_hop_address = context_.config.get_next_hop_address(address);
-  // A frame leaves only for a next hop that has answered an ARP request.
-  if (!use_host(next_hop_address).mac) return true;
+  if (!use_host(next_hop_address).mac) {
+    // A frame leaves only for a next hop that has answered an ARP request. But a predecessor may have had that answer
+    // before a stall, which now holds both its last packets and this relay's request.
+    const bool has_predecessor = !context_.role.is_active || context_.role.epoch > Epoch{1};
+    return !has_predecessor || now >= table_reset_time_ + kPathCheckTimeout;
+  }
   Probe& echo = use_host(address).echo;
   Host& next_hop = hosts_.at(next_hop_address);
   Probe& arp = next_hop.arp;

@@ -19,6 +19,9 @@ class PathChecker {
   // Reports the checks that have ended, and sends the probes that the others need.
   void continue_checks();
 
+  // The relay loads another table, whose legs an earlier process or another relay may have served until now.
+  void record_table_reset() { table_reset_time_ = context_.now; }
+
   // Any worker has sent an echo request to `address`.
   void record_echo_request(Ipv4Address address);
   void record_echo_reply(Ipv4Address address, TimePoint request_time);
@@ -65,6 +68,7 @@ class PathChecker {
   // The SBC addresses and their next hops.
   absl::flat_hash_map<Ipv4Address, Host> hosts_;
   absl::btree_map<Ipv4Address, std::deque<Check>> checks_;
+  TimePoint table_reset_time_ = context_.now;
   TimePoint next_round_time_;
   TimePoint next_erasure_time_;
   // For the current round.

@@ -124,6 +124,7 @@ void Worker::apply_command(const ExpectRepin& command) {
 
 void Worker::apply_command(const ClearAll& /*command*/) {
   legs_.clear_legs();
+  path_checker_.record_table_reset();
   for (std::size_t index = 0; index < engines_.get_index_limit(); ++index) {
     apply_command(SetEngine{static_cast<EngineIndex>(index)});
   }

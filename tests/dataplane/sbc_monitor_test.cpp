@@ -236,8 +236,20 @@ TEST_P(SbcOutageTest, PathCheckOfAnSbcWithoutIcmpEndsWithTheArpReplyOfTheNextHop
 
 TEST_F(SbcMonitorTest, PathCheckOfAnAddressThatWasNeverResolvedEndsAtOnce) {
   leg.remote.address = kBorder.address + 1;
+  run_sbc(kPathCheckTimeout, false);
   submit_command(leg);
   EXPECT_LE(measure_path_check(false), 10ms);
+}
+
+TEST_F(SbcMonitorTest, PathCheckOfAnUnresolvedAddressWaitsForThePacketsOfAPredecessor) {
+  leg.remote.address = kBorder.address + 1;
+  // The process has started, and later gets a snapshot.
+  for (int count = 0; count < 2; ++count) {
+    submit_command(leg);
+    run_sbc(500ms, false);
+    EXPECT_NEAR(measure_path_check(false) / 1.0ms, (kPathCheckTimeout - 500ms) / 1ms, 20);
+    submit_command(ClearAll{});
+  }
 }
 
 TEST_F(SbcMonitorTest, ReportsTheRoundTripOfAnEchoOnTheLink) {
