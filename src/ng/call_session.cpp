@@ -144,6 +144,8 @@ Result<CommandResult> CallSession::apply_command(const Command& command, sdp::De
   if (!event) return tl::make_unexpected(event.error());
   const proto::Request::Phase phase = event->request.phase();
   const auto [action, next_phase] = get_transition(phase, event->message);
+  if (const Result<> result = check_lost_answer(command, *event, action); !result)
+    return tl::make_unexpected(result.error());
   const bool is_complete = next_phase == proto::Request::COMPLETED || next_phase == proto::Request::LATE_COMPLETED;
   proto::Dialog* dialog = event->sender.dialog;
   CommandResult result{.warning = event->warning};
@@ -220,6 +222,7 @@ bool CallSession::record_progress(const SipEvent& event, SipAction action) {
                             (action == SipAction::revise_offer && event.is_new);
     record_acceptance(dialog);
     if (is_answered(dialog) && !is_losing_fork && !has_answer) connect_dialog(dialog, kAcceptedLegs);
+    if (event.may_be_other_fork && dialog.is_connected()) await_callee_media(dialog);
   }
   const bool ends_tentative_offer = event.is_ringing && call_.liveness() == proto::LIVENESS_UNANSWERED;
   return event.accepts_dialog || call_.is_ringing() != was_ringing || ends_tentative_offer;

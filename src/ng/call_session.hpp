@@ -99,6 +99,10 @@ class CallSession {
   static Result<ForwardedMedia> repeat_answer(const SdpEvent& sdp);
   // Gives `dialog` legs without endpoints.
   void decline_media(proto::Dialog& dialog) const;
+  // Returns an error unless a query with the flag refuse-lost-answer has the refusal that it expects, or lacks one.
+  Result<> check_lost_answer(const Command& command, const SipEvent& event, SipAction action) const;
+  // Makes the callee's endpoint in the connected `dialog` a candidate. A fork that has lost soon stops sending from it.
+  void await_callee_media(proto::Dialog& dialog);
   // Connects the dialog unless the answer is a repeat or a losing fork's.
   void connect_answered_dialog(const SdpEvent& sdp, bool is_first_answer, LegOrigins origins);
 

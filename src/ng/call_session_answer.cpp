@@ -121,6 +121,24 @@ void CallSession::decline_media(proto::Dialog& dialog) const {
   record_answer(dialog);
 }
 
+Result<> CallSession::check_lost_answer(const Command& command, const SipEvent& event, SipAction action) const {
+  if (command.type != Command::Type::query || !command.options.refuses_lost_answer) return {};
+  const bool is_refused = action == SipAction::decline_offer && event.is_final &&
+                          dialogs_.may_have_lost_answer(*event.sender.dialog, command.keys);
+  if (is_refused == command.options.expects_refusal) return {};
+  if (!is_refused) return make_error("expect-refusal: the response is not refused");
+  return make_error("the dialog with from-tag {:?} and to-tag {:?} has no answer, although the call has had one",
+                    command.keys.from_tag, command.keys.to_tag);
+}
+
+void CallSession::await_callee_media(proto::Dialog& dialog) {
+  const Legs previous_legs = dialog.legs();
+  for (int index = 1 - dialogs_.get_caller_index(); index < dialog.legs_size(); index += 2)
+    disconnect_leg(*dialog.mutable_legs(index));
+  connect_dialog(dialog, kAcceptedLegs);
+  set_candidate_legs(call_, previous_legs);
+}
+
 void CallSession::connect_answered_dialog(const SdpEvent& sdp, bool is_first_answer, LegOrigins origins) {
   const SipEvent& event = sdp.event;
   proto::Dialog& dialog = *event.sender.dialog;

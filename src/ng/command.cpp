@@ -59,9 +59,10 @@ Result<> read_sip_code(std::string_view text, SipKeys& sip) {
   return make_error("sip-code: {:?} is not an integer from 100 to 699", text.substr(0, 40));
 }
 
-Result<> read_fork_branch(std::string_view text, SipKeys& sip) {
+template <std::uint64_t SipKeys::*kField>
+Result<> read_fork_key(std::string_view text, SipKeys& sip) {
   static const KeyedHash hash("", "fork-branch");
-  sip.fork_hash = hash.compute_tag(to_bytes(text));
+  sip.*kField = hash.compute_tag(to_bytes(text));
   return {};
 }
 
@@ -74,7 +75,8 @@ const NameTable<Result<> (*)(std::string_view, SipKeys&)> kSipKeyReaders = {
     {"sip-method", read_sip_method},
     {"cseq", read_cseq},
     {"sip-code", read_sip_code},
-    {"fork-branch", read_fork_branch},
+    {"fork-branch", read_fork_key<&SipKeys::fork_hash>},
+    {"fork-contact", read_fork_key<&SipKeys::contact_hash>},
     {"sip-message-type", read_sip_message_type}};
 
 // A SIP key, or one of a media command, may also be a flag of the form KEY=VALUE.

@@ -25,6 +25,8 @@ struct SipKeys {
   std::optional<std::uint32_t> status_code;
   // Of the key fork-branch, which names the proxy's own branch in a response. 0 if it is absent.
   std::uint64_t fork_hash = 0;
+  // Likewise for the key fork-contact, which names the response's Contact.
+  std::uint64_t contact_hash = 0;
   // From status_code or the key sip-message-type.
   bool is_response = false;
 };

@@ -178,17 +178,20 @@ bool DialogSet::record_responder(const std::string& tag) {
 }
 
 bool DialogSet::may_change_tag(const Dialog& dialog, const DialogKeys& keys) const {
-  const bool is_known_tag =
-      find_ended_dialog(keys) != nullptr || find_ended_dialog(keys, /*is_reusable=*/true) != nullptr;
   const bool names_other_fork = has_fork(keys.via_branch) && dialog.via_branch() != keys.via_branch;
   const bool has_other_responder = std::ranges::any_of(state_.responder_tags(), [&](const std::string& tag) {
     return tag != dialog.parties(1 - get_caller_index()).tag();
   });
-  return !is_known_tag && !names_other_fork && !has_other_responder && !state_.has_evicted_dialog() &&
+  return !has_ended_dialog(keys) && !names_other_fork && !has_other_responder && !state_.has_evicted_dialog() &&
          !has_dialog([&](const Dialog& other) {
            const bool has_other_branch = has_fork(keys.via_branch) && other.via_branch() != keys.via_branch;
            return &other != &dialog && is_answered(other) && !has_other_branch;
          });
+}
+
+bool DialogSet::may_have_lost_answer(const Dialog& dialog, const DialogKeys& keys) const {
+  return state_.has_evicted_dialog() || has_ended_dialog(keys) ||
+         has_dialog([&](const Dialog& other) { return &other != &dialog && is_answered(other); });
 }
 
 bool DialogSet::has_fork(const std::string& via_branch) const {
@@ -221,6 +224,7 @@ proto::EndedDialog& DialogSet::end_dialog(const Dialog* dialog, bool ends_fork) 
   }
   ended.set_via_branch(dialog->via_branch());
   ended.set_has_fork_ended(ends_fork);
+  ended.set_fork_hash(dialog->fork_hash());
   remove_dialog(dialog);
   return ended;
 }

@@ -92,10 +92,17 @@ class DialogSet {
   // which name no dialog, can come from no other answerer than that of `dialog`.
   bool may_change_tag(const proto::Dialog& dialog, const DialogKeys& keys) const;
 
+  // For a 2xx with `keys` whose `dialog` has no answer. Returns whether its caller may have one all the same: from a
+  // dialog that has been forgotten or ended, or from another tag of that answerer.
+  bool may_have_lost_answer(const proto::Dialog& dialog, const DialogKeys& keys) const;
+
   bool has_fork(const std::string& via_branch) const;
   bool has_fork_ended(const std::string& via_branch) const;
   // Returns the newest one with the tags of `keys`, or nullptr.
   const proto::EndedDialog* find_ended_dialog(const DialogKeys& keys, bool is_reusable = false) const;
+  bool has_ended_dialog(const DialogKeys& keys) const {
+    return find_ended_dialog(keys) != nullptr || find_ended_dialog(keys, /*is_reusable=*/true) != nullptr;
+  }
 
   // Removes `dialog`. With `ends_fork`, later commands with its via-branch are taken as retransmissions.
   proto::EndedDialog& end_dialog(const proto::Dialog* dialog, bool ends_fork);

@@ -21,6 +21,7 @@ const NameTable<bool Options::*> kFlags = {{"replace-origin", &Options::replaces
                                            {"sdes-disable", &Options::removes_keys},
                                            {"supports-load-limit", &Options::supports_load_limit},
                                            {"fatal", &Options::is_fatal},
+                                           {"refuse-lost-answer", &Options::refuses_lost_answer},
                                            {"pause", &Options::asks_for_pause},
                                            {"pause-yes", &Options::asks_for_pause},
                                            {"pause-on", &Options::asks_for_pause},

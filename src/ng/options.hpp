@@ -65,6 +65,7 @@ struct Options {
   bool removes_keys = false;
   bool supports_load_limit = false;
   bool is_fatal = false;
+  bool refuses_lost_answer = false;
   // It turns "stop recording" into "pause recording".
   bool asks_for_pause = false;
   bool is_emergency = false;

@@ -73,6 +73,8 @@ struct SipEvent {
   // The message is a 2xx to the first INVITE, and the first one in the dialog of `sender`.
   bool is_final = false;
   bool accepts_dialog = false;
+  // That 2xx has given an early dialog a new tag, but may be from another fork, which has sent nothing before.
+  bool may_be_other_fork = false;
   DialogEnding ending;
   // The call must be written even if the transition changes nothing.
   bool needs_write = false;

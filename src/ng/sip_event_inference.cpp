@@ -302,6 +302,7 @@ class SipEventInference {
 
   Result<SipEvent> infer_query() {
     if (!options_.is_final) return SipEvent();
+    const bool has_new_tag = !keys_.from_tag.empty() && !dialogs_.find_dialog(keys_);
     const auto early = select_early_dialog();
     // The ACK answers a late offer that was only in an unreliable provisional response.
     if (early && (is_answered(*early->dialog) || dialogs_.get_caller_index() == 1)) {
@@ -312,8 +313,10 @@ class SipEventInference {
       if (!match) return SipEvent();
       const bool is_early =
           is_answered(*match->dialog) && std::ranges::none_of(match->dialog->parties(), awaits_answer);
-      return make_event(SipMessage::success_without_sdp, is_early ? Request::EARLY_ANSWERED : Request::NO_OFFER,
-                        *match);
+      SipEvent event =
+          make_event(SipMessage::success_without_sdp, is_early ? Request::EARLY_ANSWERED : Request::NO_OFFER, *match);
+      event.may_be_other_fork = has_new_tag;
+      return event;
     }
     const auto error =
         make_error("the dialog with from-tag {:?} and to-tag {:?} has no answer", keys_.from_tag, keys_.to_tag);

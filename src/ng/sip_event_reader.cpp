@@ -25,6 +25,11 @@ SipMessage classify_message(const Command& command, bool has_description) {
   return method == Method::ack ? SipMessage::acknowledgment : SipMessage::request;
 }
 
+// Each is the hash of a key, or 0 if that was absent.
+bool are_distinct(std::uint64_t first_hash, std::uint64_t second_hash) {
+  return first_hash != 0 && second_hash != 0 && first_hash != second_hash;
+}
+
 // In each DialogMatch, the from-party is the sender of the request.
 class SipEventReader {
  public:
@@ -160,12 +165,28 @@ class SipEventReader {
   // The failure of one fork does not rule out its tag for a retry, nor a 2xx that follows the proxy's own timeout.
   bool has_dialog_ended() const {
     const proto::EndedDialog* ended = dialogs_.find_ended_dialog(keys_);
-    if (method_ != Method::invite || !command_.sip.is_response) {
-      return ended != nullptr || dialogs_.find_ended_dialog(keys_, /*is_reusable=*/true) != nullptr;
-    }
+    if (method_ != Method::invite || !command_.sip.is_response) return dialogs_.has_ended_dialog(keys_);
+    if (message_ == SipMessage::provisional && has_branch_failed()) return true;
     if (ended == nullptr || !ended->has_failed_cseq()) return ended != nullptr;
     return cseq_ < ended->failed_cseq() || (cseq_ == ended->failed_cseq() && message_ == SipMessage::provisional &&
-                                            ended->via_branch() == keys_.via_branch);
+                                            ended->via_branch() == keys_.via_branch && !is_other_branch(*ended));
+  }
+
+  // Whether the message is a response on another of the proxy's own branches than `dialog`.
+  bool is_other_branch(const auto& dialog) const { return are_distinct(dialog.fork_hash(), command_.sip.fork_hash); }
+
+  // Whether the message's dialog has failed on the proxy's branch that the message names.
+  bool has_branch_failed() const {
+    return command_.sip.fork_hash != 0 &&
+           std::ranges::any_of(call_.signaling.ended_dialogs(), [&](const proto::EndedDialog& ended) {
+             return ended.has_failed_cseq() && ended.failed_cseq() == cseq_ &&
+                    ended.fork_hash() == command_.sip.fork_hash && std::ranges::count(ended.tags(), keys_.to_tag) > 0;
+           });
+  }
+
+  void record_responder_keys(Dialog& dialog) const {
+    dialog.set_fork_hash(command_.sip.fork_hash);
+    dialog.set_contact_hash(command_.sip.contact_hash);
   }
 
   // Whether the message's via-branch is that of a first INVITE from before the proxy sent CSeq.
@@ -266,11 +287,13 @@ class SipEventReader {
     }
     const bool continues_dialog = !command_.has_sdp() && source.dialog->is_connected() &&
                                   !is_accepted(*source.dialog) && dialogs_.may_change_tag(*source.dialog, keys_) &&
-                                  source.dialog->fork_hash() == command_.sip.fork_hash;
+                                  source.dialog->fork_hash() == command_.sip.fork_hash &&
+                                  !are_distinct(source.dialog->contact_hash(), command_.sip.contact_hash);
+    may_be_other_fork_ = continues_dialog && (source.dialog->contact_hash() == 0 || command_.sip.contact_hash == 0);
     const DialogMatch match =
         source.get_to_party().tag().empty() || continues_dialog ? source : dialogs_.add_sibling(source);
     match.get_to_party().set_tag(keys_.to_tag);
-    match.dialog->set_fork_hash(command_.sip.fork_hash);
+    record_responder_keys(*match.dialog);
     if (!keys_.via_branch.empty() && !match.dialog->via_branch().empty()) {
       match.dialog->set_via_branch(keys_.via_branch);
       match.dialog->mutable_requests(0)->set_via_branch(keys_.via_branch);
@@ -331,6 +354,7 @@ class SipEventReader {
     event.is_final = request.is_first_invite() && command_.sip.status_code >= 200U;
     event.is_ringing = request.is_first_invite() && !event.is_final;
     event.accepts_dialog = event.is_final && !is_accepted(*match.dialog) && is_current(*match.dialog);
+    event.may_be_other_fork = may_be_other_fork_;
     if (event.is_final) history_.add_accepted_invite(keys_, cseq_);
     if (description_ == nullptr) return event;
 
@@ -354,6 +378,8 @@ class SipEventReader {
     const bool may_be_failed_fork = event.is_ringing && message_ == SipMessage::provisional;
     event.is_new =
         is_unseen || (is_repeated_offer ? request.offer().is_new() : takes_effect && is_changed && !may_be_failed_fork);
+    // The proxy may have given up on a target without a response, and sent it the INVITE again.
+    if (may_be_failed_fork && event.is_new) record_responder_keys(*match.dialog);
     return event;
   }
 
@@ -384,9 +410,9 @@ class SipEventReader {
       const DialogMatch match{&dialog, static_cast<int>(invite->sender_index())};
       const bool has_branch = invite->via_branch() == keys_.via_branch ||
                               (method_ != Method::ack && (keys_.via_branch.empty() || invite->via_branch().empty()));
-      if (find_own_request(match) == invite && has_branch && (is_whole || match.get_to_party().tag() == keys_.to_tag)) {
+      const bool has_responded = match.get_to_party().tag() == keys_.to_tag && !is_other_branch(dialog);
+      if (find_own_request(match) == invite && has_branch && (is_whole || has_responded))
         ending.dialogs.push_back(&dialog);
-      }
     }
     if (method_ == Method::ack && !ending.dialogs.empty()) history_.add_acknowledged_invite(keys_, cseq_);
     if (is_whole) return {.ending = ending};
@@ -395,10 +421,12 @@ class SipEventReader {
       if (!ending.dialogs.empty()) dialogs_.keep_offer(*match->dialog);
       return {.ending = ending};
     }
-    if (!call_.is_ringing || dialogs_.find_ended_dialog(keys_) != nullptr) return {};
+    const proto::EndedDialog* previous = dialogs_.find_ended_dialog(keys_);
+    if (!call_.is_ringing || has_branch_failed() || (previous != nullptr && !is_other_branch(*previous))) return {};
     proto::EndedDialog& ended = dialogs_.record_ended_tags(keys_);
     ended.set_via_branch(keys_.via_branch);
     ended.set_failed_cseq(cseq_);
+    ended.set_fork_hash(command_.sip.fork_hash);
     return {.needs_write = true};
   }
 
@@ -411,6 +439,7 @@ class SipEventReader {
   const Method method_ = command_.sip.method;
   const std::uint32_t cseq_ = *command_.sip.cseq;
   const SipMessage message_ = classify_message(command_, description_ != nullptr);
+  bool may_be_other_fork_ = false;
 };
 
 }  // namespace

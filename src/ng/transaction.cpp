@@ -116,7 +116,7 @@ std::optional<Transaction::Step> Transaction::handle_unknown_call() {
   }
   if (command_.type == Type::query && options.is_probe) return make_reply("ok");
   const bool is_report = command_.has_sip_keys() && (command_.sip.is_response || command_.reports_further_target());
-  if (command_.type == Type::query && is_report && !options.is_fatal) {
+  if (command_.type == Type::query && is_report && !options.is_fatal && !options.expects_refusal) {
     return make_reply("ok", "warning", kUnknownCallReason);
   }
   if (command_.type != Type::offer)

@@ -279,6 +279,15 @@ TEST_F(Dialog, FinalResponseWithoutAnyAnswerIsAnErrorIfFatal) {
   EXPECT_EQ(send_final_command("query", {"a", "changed-tag"}).at("result"), "ok");
 }
 
+TEST_F(Dialog, NewTagContinuesAnEarlyDialogOnlyOnceItsEndpointSends) {
+  send_offer({"a"}, make_sdp(4000), {"provisional"});
+  send_answer({"a", "b"}, make_sdp(5000), {"provisional"});
+  send_final_command("query", {"a", "changed-tag"});
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
+  send_media(call_id, 1, 5000);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+}
+
 TEST_F(Dialog, NewTagContinuesNeitherOfTwoEarlyDialogs) {
   send_offer({"a"}, make_sdp(4000), {"provisional"});
   send_answer({"a", "b"}, make_sdp(5000), {"provisional"});

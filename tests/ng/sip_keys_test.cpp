@@ -237,8 +237,17 @@ TEST_F(SipKeys, FinalResponseWithANewTagContinuesTheEarlyDialog) {
   forward(invite_);
   forward(invite_.make_response(183, make_sdp(5000), "early"));
   forward(invite_.make_response(200, "", "b"));
+  // Without fork-contact, only its media shows that it is no other fork.
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 0));
+  forward(invite_.make_response(200, "", "b"));
+  send_media(call_id, 1, 5000);
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
-  forward(make_request("BYE", 2));
+  const SipMessage reinvite = make_request("INVITE", 2, make_sdp(4002));
+  for (const SipMessage& message :
+       {reinvite, reinvite.make_response(183, make_sdp(5002)), reinvite.make_response(488)})
+    forward(message);
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  forward(make_request("BYE", 3));
   EXPECT_THAT(get_remote_ports(), IsEmpty());
 }
 
@@ -510,14 +519,66 @@ TEST_F(SipKeys, FurtherTargetMayKeepTheTagOfTheFailedOne) {
 }
 
 TEST_F(SipKeys, NewTagContinuesADialogOnlyWithoutASignOfAnotherFork) {
-  for (const auto& [ringing_tag, fork_flag, expected_port] :
-       {std::tuple("b", "fork-branch=1", 5000), {"b", "fork-branch=2", 0}, {"c", "fork-branch=1", 0}}) {
+  for (const auto& [ringing_tag, fork_flag, contact_flag, expected_port] :
+       {std::tuple("b", "fork-branch=1", "fork-contact=1", 5000),
+        {"b", "fork-branch=2", "fork-contact=1", 0},
+        {"b", "fork-branch=1", "fork-contact=2", 0},
+        {"c", "fork-branch=1", "fork-contact=1", 0}}) {
     call_id += 'x';
     forward(invite_);
     forward(invite_.make_response(180, "", ringing_tag), {"fork-branch=1"});
-    forward(invite_.make_response(183, make_sdp(5000), "b"), {"fork-branch=1"});
-    forward(invite_.make_response(200, "", "c"), {fork_flag});
-    EXPECT_EQ(get_leg(1).remote().port(), expected_port) << ringing_tag << fork_flag;
+    forward(invite_.make_response(183, make_sdp(5000), "b"), {"fork-branch=1", "fork-contact=1"});
+    forward(invite_.make_response(200, "", "c"), {fork_flag, contact_flag});
+    EXPECT_EQ(get_leg(1).remote().port(), expected_port) << ringing_tag << fork_flag << contact_flag;
+    EXPECT_THAT(backend.get_call(call_id).candidate_legs(), IsEmpty());
+  }
+}
+
+TEST_F(SipKeys, CopiesFromAFailedTargetDoNotAffectItsRetryWithTheSameTag) {
+  const std::vector<std::pair<SipMessage, const char*>> flow = {
+      {invite_.make_response(183, make_sdp(6000), "b"), "fork-branch=1"},
+      {invite_.make_response(503, "", "b"), "fork-branch=1"},
+      {invite_.make_response(183, make_sdp(5000), "b"), "fork-branch=2"},
+      {invite_.make_response(200, "", "b"), "fork-branch=2"}};
+  for (const std::size_t first_index : {0, 1}) {
+    for (const std::size_t copy_index : {2, 3}) {
+      call_id += 'x';
+      forward(invite_);
+      for (std::size_t index = first_index; index < flow.size(); ++index) {
+        if (index == 2) send_with_sip_keys(*this, "query", invite_without_sdp_);
+        for (std::size_t copied = first_index; index == copy_index && copied < 2; ++copied)
+          forward(flow[copied].first, {flow[copied].second});
+        forward(flow[index].first, {flow[index].second});
+      }
+      EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000)) << first_index << copy_index;
+    }
+  }
+}
+
+TEST_F(SipKeys, FinalResponseWhoseAnswerIsLostIsRefusedForGood) {
+  const auto send_query = [&](const char* tag, bool expects_refusal) {
+    boost::json::array flags{"refuse-lost-answer"};
+    if (expects_refusal) flags.emplace_back("expect-refusal");
+    return forward(invite_.make_response(200, "", tag), flags).at("result") == "ok";
+  };
+  // An evicted fork, one that has timed out, and one that is unknown.
+  for (const auto& [fork_count, tag] : {std::pair(33, "0"), {1, "0"}, {2, "other"}}) {
+    call_id += 'x';
+    forward(invite_);
+    for (int index = 0; index < fork_count; ++index)
+      forward(invite_.make_response(183, make_sdp(5000 + 2 * index), std::to_string(index)));
+    if (fork_count == 1) forward(invite_.make_response(408, "", tag));
+    EXPECT_FALSE(send_query(tag, false)) << fork_count;
+    for (int count = 0; count < 2; ++count) EXPECT_TRUE(send_query(tag, true)) << fork_count;
+    EXPECT_THAT(get_remote_ports(), ElementsAre(0, 0));
+  }
+  // The call is unknown, has had no answer, and has one.
+  for (const int message_count : {0, 1, 2}) {
+    call_id += 'x';
+    if (message_count > 0) forward(invite_);
+    if (message_count > 1) forward(invite_.make_response(183, make_sdp(5000), "b"));
+    EXPECT_FALSE(send_query("b", true)) << message_count;
+    for (int count = 0; count < 2; ++count) EXPECT_TRUE(send_query("b", false)) << message_count;
   }
 }
 

@@ -44,6 +44,26 @@ def check_call_ends(cluster: Cluster, *phones: Phone) -> None:
     assert not has_call(cluster, phones[0].call_id)
 
 
+@pytest.mark.parametrize("is_other_fork", [False, True])
+def test_final_response_with_a_new_tag_and_without_sdp(cluster: Cluster, is_other_fork: bool) -> None:
+    caller, early_callee = Phone(cluster), Phone(cluster)
+    caller.start_call(early_callee.make_uri())
+    request = early_callee.receive_request("INVITE")
+    early_callee.send_response(183, early_callee.make_sdp())
+    caller.receive_response(183)
+    callee = Phone(cluster) if is_other_fork else early_callee
+    callee.request = request
+    callee.local_party += "new"
+    callee.send_response(200)
+    caller.receive_response(200)
+    caller.send_request("ACK")
+    if is_other_fork:
+        check_call_ends(cluster, caller, callee)
+    else:
+        check_audio(caller, callee)
+        end_call(cluster, caller, callee)
+
+
 def test_refused_answer_in_a_final_response(cluster: Cluster) -> None:
     caller, callee = start_call(cluster)
     callee.send_response(200, make_refused_sdp(callee))

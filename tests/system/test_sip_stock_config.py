@@ -68,11 +68,17 @@ route[SERVICES] {
     with manage_kamailio(shared_cluster, config_path):
         caller, callee = Phone(shared_cluster), Phone(shared_cluster)
         caller.start_call(callee.make_uri())
-        callee.receive_request("INVITE")
+        first_request = callee.receive_request("INVITE")
         callee.send_response(503)
-        callee.receive_request("INVITE")
+        retry = callee.receive_request("INVITE")
         callee.send_response(183, callee.make_sdp())
         caller.receive_response(183)
+        # The proxy acknowledges a copy of the 503 after its command.
+        callee.request = first_request
+        callee.received_texts = {first_request.text, retry.text}
+        callee.send_response(503)
+        callee.receive_message("ACK ")
+        callee.request = retry
         callee.send_response(200)
         caller.receive_response(200)
         caller.send_request("ACK")
