@@ -19,7 +19,7 @@ Verdict Claimant::acquire_endpoints(const Demand& demand) {
   check_invariant(waiting_ == nullptr, "a caller that waits leaves a continuation");
   const bool is_resumed = resumed_ != nullptr && resumed_->demand == demand;
   if (!is_resumed &&
-      std::ranges::all_of(demand.targets, std::bind_front(&Claimant::is_free_at_home, this), &Target::endpoint)) {
+      std::ranges::all_of(demand.targets, std::bind_front(&Claimant::is_free_at_home, this))) {
     record_grants(demand, context_.generate_number(), {});
     return {};
   }
@@ -34,9 +34,9 @@ Verdict Claimant::acquire_endpoints(const Demand& demand) {
   return verdict;
 }
 
-void Claimant::detach_lost_targets(const Demand& demand, const Verdict& verdict) {
+void Claimant::detach_lost_targets(LegSlot slot, const Demand& demand, const Verdict& verdict) {
   for (std::size_t index = 0; index < demand.targets.size() && !verdict.is_waiting; ++index) {
-    if (verdict.lost_targets[index]) context_.detach_holder(demand.targets[index].endpoint);
+    if (verdict.lost_targets[index]) context_.detach_holder(slot, demand.targets[index].endpoint);
   }
 }
 
@@ -63,13 +63,17 @@ void Claimant::handle_reply(GroupId sender, const Message& reply) {
   const auto& targets = acquisition.demand.targets;
   const Endpoint endpoint = get_endpoint(reply);
   const std::optional<rules::Claim> holder = find_holder(reply);
+  // Below feature level 2, a home has one holder per endpoint, so sharing legs would keep revoking each other's claims.
+  const bool lacks_shared_claims = reply.type() == Message::HELD && reply.is_shared() && !reply.has_shared_claims();
+  const Message::Type type = lacks_shared_claims ? Message::GRANTED : reply.type();
   bool is_due = false;
   // The RTCP endpoint of one leg may be the RTP endpoint of the other.
   for (std::size_t index = 0; index < targets.size(); ++index) {
     Progress& progress = acquisition.progress[index];
-    if (targets[index].endpoint != endpoint || progress.is_settled()) continue;
+    if (targets[index].endpoint != endpoint || targets[index].is_shared != reply.is_shared() || progress.is_settled())
+      continue;
     const bool is_from_holder = holder && holder == progress.holder && holder->group == sender;
-    switch (reply.type()) {
+    switch (type) {
       case Message::GRANTED:
         progress = {.is_granted = true};
         is_due = acquisition.has_all_answers();
@@ -88,7 +92,7 @@ void Claimant::handle_reply(GroupId sender, const Message& reply) {
         progress = {.revoked_claim = holder};
         send_claim(acquisition, index);
         // This group's own register needs no message.
-        context_.erase_claim(endpoint, *holder);
+        context_.erase_claims(endpoint, *holder, /*keeps_shared_claim=*/reply.is_shared());
         is_due = true;
         break;
       default:
@@ -100,16 +104,16 @@ void Claimant::handle_reply(GroupId sender, const Message& reply) {
   if (is_due) due_numbers_.push_back(acquisition.number);
 }
 
-std::vector<Claimant::Contender> Claimant::list_contenders(Endpoint endpoint, rules::ClaimNumber number) {
+std::vector<Claimant::Contender> Claimant::list_contenders(Endpoint endpoint, rules::ClaimNumber number, bool omits_shared) {
   std::vector<Contender> contenders;
-  visit_contenders(endpoint, number, [&](const Acquisition& acquisition, std::size_t index) {
+  visit_contenders(endpoint, number, omits_shared, [&](const Acquisition& acquisition, std::size_t index) {
     contenders.push_back({acquisition.demand.targets[index].use, acquisition.demand.request_order});
   });
   return contenders;
 }
 
-void Claimant::cancel_contenders(Endpoint endpoint, rules::ClaimNumber number) {
-  visit_contenders(endpoint, number, [&](Acquisition& acquisition, std::size_t index) {
+void Claimant::cancel_contenders(Endpoint endpoint, rules::ClaimNumber number, bool omits_shared) {
+  visit_contenders(endpoint, number, omits_shared, [&](Acquisition& acquisition, std::size_t index) {
     acquisition.progress[index].loss = Progress::Loss::refused;
     due_numbers_.push_back(acquisition.number);
   });
@@ -121,10 +125,9 @@ void Claimant::release_endpoints(std::span<const Endpoint> endpoints) {
   unused_endpoints_.clear();
 }
 
-bool Claimant::is_free_at_home(Endpoint endpoint) const {
-  if (!context_.claims.find_home(endpoint.address)->is_open) return false;
-  const std::optional<rules::Claim> claim = context_.claims.find_claim(endpoint);
-  return !claim || claim->group == context_.settings.group;
+bool Claimant::is_free_at_home(const Target& target) const {
+  return context_.claims.find_home(target.endpoint.address)->is_open &&
+         !context_.claims.find_conflict(target.endpoint, context_.settings.group, target.is_shared);
 }
 
 Claimant::Acquisition& Claimant::start_acquisition(const Demand& demand) {
@@ -156,10 +159,10 @@ Verdict Claimant::advance_acquisition(Acquisition& acquisition) {
   }
   Verdict verdict;
   for (std::size_t index = 0; index < acquisition.demand.targets.size(); ++index) {
-    const Endpoint endpoint = acquisition.demand.targets[index].endpoint;
+    const Target& target = acquisition.demand.targets[index];
     Progress& progress = acquisition.progress[index];
-    if (const auto home = *context_.claims.find_home(endpoint.address); home.group == context_.settings.group) {
-      read_own_register(acquisition, endpoint, home.is_open, progress);
+    if (const auto home = *context_.claims.find_home(target.endpoint.address); home.group == context_.settings.group) {
+      read_own_register(acquisition, target, home.is_open, progress);
     }
     if (std::optional<Failure> failure = find_failure(acquisition, index)) return {.failure = std::move(failure)};
     verdict.lost_targets[index] = progress.loss != Progress::Loss::none;
@@ -170,9 +173,9 @@ Verdict Claimant::advance_acquisition(Acquisition& acquisition) {
 }
 
 // The register is written only together with the rule, so it is read anew each time.
-void Claimant::read_own_register(const Acquisition& acquisition, Endpoint endpoint, bool is_open, Progress& progress) {
-  std::optional<rules::Claim> holder = context_.claims.find_claim(endpoint);
-  if (!is_open || (holder && holder->group == context_.settings.group)) holder.reset();
+void Claimant::read_own_register(const Acquisition& acquisition, const Target& target, bool is_open, Progress& progress) {
+  const std::optional<rules::Claim> holder =
+      is_open ? context_.claims.find_conflict(target.endpoint, context_.settings.group, target.is_shared) : std::nullopt;
   if (!is_open) record_outage(context_.settings.group);
   progress.is_home_unavailable = !is_open;
   progress.is_granted = is_open && !holder;
@@ -254,6 +257,7 @@ Message Claimant::make_request(const Acquisition& acquisition, std::size_t index
   Message request;
   request.set_type(type);
   request.set_endpoint(rules::pack_endpoint(acquisition.demand.targets[index].endpoint));
+  request.set_is_shared(acquisition.demand.targets[index].is_shared);
   request.set_number(acquisition.number);
   request.set_session(context_.get_session());
   return request;
@@ -264,10 +268,10 @@ void Claimant::record_grants(const Demand& demand, rules::ClaimNumber number, co
   const rules::Claim claim{context_.settings.group, number};
   for (std::size_t index = 0; index < demand.targets.size(); ++index) {
     if (verdict.lost_targets[index]) continue;
-    const Endpoint endpoint = demand.targets[index].endpoint;
-    const std::optional<rules::Claim> entry = context_.claims.find_claim(endpoint);
-    check_invariant(!entry || entry->group == claim.group, "a granted endpoint has no claim of another group");
-    if (!entry || claim.covers(*entry)) context_.set_claim(endpoint, claim);
+    const Target& target = demand.targets[index];
+    check_invariant(!context_.claims.find_conflict(target.endpoint, claim.group, target.is_shared),
+                    "a granted endpoint has no conflicting claim of another group");
+    context_.record_claim(target.endpoint, claim, target.is_shared);
   }
 }
 
@@ -288,27 +292,28 @@ void Claimant::resume_caller(rules::ClaimNumber number) {
   resumed_ = nullptr;
 }
 
-void Claimant::visit_contenders(Endpoint endpoint, rules::ClaimNumber number,
+void Claimant::visit_contenders(Endpoint endpoint, rules::ClaimNumber number, bool omits_shared,
                                 absl::FunctionRef<void(Acquisition&, std::size_t index)> visit) {
   const std::uint64_t key = rules::pack_endpoint(endpoint);
   for (auto entry = contenders_.lower_bound({key, 0}); entry != contenders_.end() && *entry <= std::pair(key, number);
        ++entry) {
     Acquisition& acquisition = acquisitions_.at(entry->second);
     for (std::size_t index = 0; index < acquisition.demand.targets.size(); ++index) {
-      if (acquisition.demand.targets[index].endpoint != endpoint) continue;
+      const Target& target = acquisition.demand.targets[index];
+      if (target.endpoint != endpoint || (omits_shared && target.is_shared)) continue;
       if (acquisition.progress[index].loss == Progress::Loss::none) visit(acquisition, index);
     }
   }
 }
 
 void Claimant::release_endpoint(Endpoint endpoint) {
-  if (context_.find_holder(endpoint)) return;
+  if (!context_.table.find_endpoint_holders(endpoint).empty()) return;
   const rules::Claim claim{context_.settings.group, context_.get_last_number()};
-  context_.erase_claim(endpoint, claim);
+  context_.erase_claims(endpoint, claim);
   const std::optional<rules::ClaimTable::Home> home = context_.claims.find_home(endpoint.address);
   if (!home || home->group == claim.group || membership_.is_silent(home->group)) return;
   // The release would end the grant of a contender, which leaves the endpoint to this function if it does not use it.
-  if (!list_contenders(endpoint, claim.number).empty()) return;
+  if (!list_contenders(endpoint, claim.number, /*omits_shared=*/false).empty()) return;
   Message release;
   release.set_type(Message::RELEASE);
   release.set_endpoint(rules::pack_endpoint(endpoint));

@@ -29,8 +29,8 @@ class Claimant {
 
   // Unless the verdict is a wait or a failure, the caller must give the endpoints to a leg in the open log entry.
   Verdict acquire_endpoints(const Demand& demand);
-  // For a `demand` of a leg that is in the table.
-  void detach_lost_targets(const Demand& demand, const Verdict& verdict);
+  // For a `demand` of the leg in `slot`.
+  void detach_lost_targets(LegSlot slot, const Demand& demand, const Verdict& verdict);
   // Returns whether the last verdict was a wait, and suspend_caller has yet to be called.
   bool has_waiting_caller() const { return waiting_ != nullptr; }
   void suspend_caller(std::function<void()> continuation);
@@ -38,9 +38,9 @@ class Claimant {
   void resume_callers();
 
   void handle_reply(GroupId sender, const Message& reply);
-  // These two are for the claims of `endpoint` up to `number`.
-  std::vector<Contender> list_contenders(Endpoint endpoint, rules::ClaimNumber number);
-  void cancel_contenders(Endpoint endpoint, rules::ClaimNumber number);
+  // These two are for the claims of `endpoint` up to `number`. With `omits_shared`, only for the exclusive ones.
+  std::vector<Contender> list_contenders(Endpoint endpoint, rules::ClaimNumber number, bool omits_shared);
+  void cancel_contenders(Endpoint endpoint, rules::ClaimNumber number, bool omits_shared);
 
   // Releases those of `endpoints`, and of the unused claims' endpoints, that no leg or claim of this group has.
   void release_endpoints(std::span<const Endpoint> endpoints);
@@ -85,12 +85,12 @@ class Claimant {
 
   using Timer = std::pair<GroupTime, rules::ClaimNumber>;
 
-  bool is_free_at_home(Endpoint endpoint) const;
+  bool is_free_at_home(const Target& target) const;
   Acquisition& start_acquisition(const Demand& demand);
   void end_acquisition(Acquisition& acquisition, bool is_used);
   Verdict advance_acquisition(Acquisition& acquisition);
   // For an endpoint whose home is this group, which needs no message.
-  void read_own_register(const Acquisition& acquisition, Endpoint endpoint, bool is_open, Progress& progress);
+  void read_own_register(const Acquisition& acquisition, const Target& target, bool is_open, Progress& progress);
   std::optional<Failure> find_failure(const Acquisition& acquisition, std::size_t index) const;
   void send_requests(Acquisition& acquisition);
   void send_claim(const Acquisition& acquisition, std::size_t index);
@@ -98,7 +98,7 @@ class Claimant {
   void record_grants(const Demand& demand, rules::ClaimNumber number, const Verdict& verdict);
   void record_outage(GroupId home);
   void resume_caller(rules::ClaimNumber number);
-  void visit_contenders(Endpoint endpoint, rules::ClaimNumber number,
+  void visit_contenders(Endpoint endpoint, rules::ClaimNumber number, bool omits_shared,
                         absl::FunctionRef<void(Acquisition&, std::size_t index)> visit);
   void release_endpoint(Endpoint endpoint);
 

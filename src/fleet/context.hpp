@@ -31,12 +31,14 @@ class Context {
   void start_session() { session_ = generate_number(); }
   std::uint64_t get_session() const { return session_; }
 
-  std::optional<Holder> find_holder(Endpoint endpoint) const;
-  void set_claim(Endpoint endpoint, rules::Claim claim);
-  // Erases the entry of `endpoint` if `claim` covers it.
-  void erase_claim(Endpoint endpoint, rules::Claim claim);
-  // Ends all media of the leg that holds `endpoint`, if there is one, or only its RTCP.
-  void detach_holder(Endpoint endpoint);
+  // `slot` is in use.
+  Holder get_holder(LegSlot slot) const;
+  // Raises the entry of that kind to `claim`.
+  void record_claim(Endpoint endpoint, rules::Claim claim, bool is_shared);
+  // Erases the entries of `endpoint` that `claim` covers.
+  void erase_claims(Endpoint endpoint, rules::Claim claim, bool keeps_shared_claim = false);
+  // Ends all media of the leg in `slot`, or only its RTCP, if it holds `endpoint`.
+  void detach_holder(LegSlot slot, Endpoint endpoint);
 
   Host& host;
   const Settings settings;

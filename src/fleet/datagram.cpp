@@ -8,7 +8,7 @@ constexpr std::uint64_t kMaxEndpoint = (std::uint64_t{1} << 48) - 1;
 // Leaves room for increments.
 constexpr std::uint64_t kMaxGeneration = INT32_MAX;
 // Of a Message with all fields, as a part of a datagram.
-constexpr std::size_t kMaxMessageSize = 64;
+constexpr std::size_t kMaxMessageSize = 72;
 
 }  // namespace
 

@@ -23,6 +23,7 @@ struct Target {
   EndpointUse use{};
   proto::ClaimMode mode{};
   std::uint8_t leg_index = 0;
+  bool is_shared = false;
 
   bool operator==(const Target&) const = default;
 };

@@ -58,6 +58,11 @@ proto::FleetState build_fleet_state(GroupId group, const Members& members, std::
   return fleet;
 }
 
+Ipv4Address get_last_address(const proto::FleetState& fleet, int range_index) {
+  return Ipv4Address{range_index + 1 < fleet.ranges_size() ? fleet.ranges(range_index + 1).first_address() - 1
+                                                           : UINT32_MAX};
+}
+
 void open_own_ranges(proto::FleetState& fleet) {
   for (Range& range : *fleet.mutable_ranges()) range.set_is_open(get_home(range) == fleet.group());
 }

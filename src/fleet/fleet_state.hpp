@@ -15,6 +15,7 @@ using Members = std::map<GroupId, proto::FleetState::Member>;
 proto::FleetState build_fleet_state(GroupId group, const Members& members, std::span<const GroupPrefix> prefixes,
                                     const proto::FleetState& previous);
 
+Ipv4Address get_last_address(const proto::FleetState& fleet, int range_index);
 void open_own_ranges(proto::FleetState& fleet);
 
 // The result is equal in two groups if they have the same members, generations and homes.

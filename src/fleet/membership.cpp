@@ -37,6 +37,15 @@ void Membership::finish_synchronization() {
   store_fleet(fleet);
 }
 
+void Membership::close_ranges(Ipv4Address first, Ipv4Address last) {
+  proto::FleetState fleet = context_.claims.get_fleet();
+  for (int index = 0; index < fleet.ranges_size(); ++index) {
+    if (Ipv4Address{fleet.ranges(index).first_address()} <= last && get_last_address(fleet, index) >= first)
+      fleet.mutable_ranges(index)->clear_is_open();
+  }
+  store_fleet(fleet);
+}
+
 Result<> Membership::declare_gone(GroupId group) {
   const proto::FleetState::Member* member = context_.claims.find_member(group);
   check_invariant(member != nullptr, "only a member is declared gone");
@@ -97,6 +106,17 @@ bool Membership::has_same_configuration(GroupId group) const {
   return peer != peers_.end() && peer->second.digest == digest_;
 }
 
+bool Membership::has_other_configuration(GroupId group) const {
+  const auto peer = peers_.find(group);
+  return peer != peers_.end() && peer->second.digest != 0 && peer->second.digest != digest_;
+}
+
+bool Membership::has_heard_all_peers() const {
+  return std::ranges::all_of(list_peers(), [this](GroupId group) {
+    return has_same_configuration(group) || has_other_configuration(group);
+  });
+}
+
 Members Membership::list_members() const {
   Members members;
   for (const auto& member : context_.claims.get_fleet().members()) {
@@ -123,6 +143,7 @@ void Membership::store_members(const Members& members, bool voids_claims) {
   proto::FleetState fleet = build_fleet_state(context_.settings.group, members, configuration_->prefixes,
                                               closes_ranges ? proto::FleetState{} : previous);
   record_former_members(previous, members, fleet);
+  fleet.set_has_shared_claims(configuration_->has_shared_claims);
   digest_ = compute_digest(fleet);
   const bool is_changed = voids_claims || digest_ != compute_digest(previous);
   const bool is_alone = std::ranges::count_if(fleet.members(), std::not_fn(rules::is_gone)) == 1;

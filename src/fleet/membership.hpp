@@ -9,6 +9,8 @@ struct Configuration {
   std::vector<GroupPrefix> prefixes;
   // The first virtual IP of each group that exchanges claims.
   std::map<GroupId, Ipv4Address> addresses;
+  // See FleetState.has_shared_claims.
+  bool has_shared_claims = true;
 
   bool operator==(const Configuration&) const = default;
 };
@@ -27,6 +29,8 @@ class Membership {
   void void_claims();
   // Opens all addresses of this group, once the others have repeated their claims.
   void finish_synchronization();
+  // Closes the open ranges that overlap the addresses from `first` to `last`, until the synchronization has finished.
+  void close_ranges(Ipv4Address first, Ipv4Address last);
   Result<> declare_gone(GroupId group);
 
   // Returns false if the datagram's messages do not count.
@@ -41,11 +45,16 @@ class Membership {
   std::vector<GroupId> list_peers() const;
   bool is_silent(GroupId group) const;
   bool has_same_configuration(GroupId group) const;
+  // Returns whether this active has had a datagram from each peer, and so knows whether its group was declared gone.
+  bool has_heard_all_peers() const;
+  // Returns whether `group` has sent another digest than this group's.
+  bool has_other_configuration(GroupId group) const;
 
  private:
   struct Peer {
     // Counting pings, and not time, keeps a stall of this relay from making the others silent.
     std::uint32_t unanswered_ping_count = 0;
+    // 0 until its first datagram.
     std::uint64_t digest = 0;
   };
 

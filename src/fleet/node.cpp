@@ -19,8 +19,8 @@ Result<> Node::handle_datagram(Bytes body) {
 }
 
 void Node::detach_silent_leg(LegSlot slot, Ssrc ssrc, Endpoint endpoint) {
-  const std::optional<Holder> holder = context_.find_holder(endpoint);
-  if (holder && holder->leg.slot == slot && holder->leg.ssrc == ssrc) context_.detach_holder(endpoint);
+  const rules::Rule* rule = context_.table.find_rule(slot);
+  if (rule != nullptr && rule->get_leg(slot).ssrc == ssrc) context_.detach_holder(slot, endpoint);
 }
 
 // The callers and the pending legs may remain from before the last other group left.
@@ -64,6 +64,8 @@ void Node::dispatch_message(GroupId sender, const Message& message) {
     case Message::CONFIRMED:
     case Message::REPEATED:
       return synchronizer_.handle_reply(sender, message);
+    case Message::OPEN_RANGE:
+      return synchronizer_.handle_open_range(message);
     default:
       // A later release has defined it.
       return;

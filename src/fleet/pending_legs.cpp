@@ -18,6 +18,11 @@ rules::Leg make_leg(const rules::LegDescription& description, const proto::LegSt
   return leg;
 }
 
+rules::LegEndpoints list_kept_claims(const rules::ClaimTable& claims, const rules::Leg& leg,
+                                     const rules::LegDescription& next) {
+  return leg.shares_endpoint == next.shares_endpoint ? claims.list_claimed_endpoints(leg) : rules::LegEndpoints{};
+}
+
 void mark_pending_legs(const rules::RuleTable& table, const rules::CallDescription& call, proto::PutRule& state) {
   const rules::ClaimTable& claims = table.get_claims();
   if (!claims.has_other_groups()) return;
@@ -25,14 +30,14 @@ void mark_pending_legs(const rules::RuleTable& table, const rules::CallDescripti
   for (int index = 0; index < state.legs_size(); ++index) {
     const rules::Leg* current = rule != nullptr ? &rule->get_leg_or_unused(index) : nullptr;
     const bool was_sending = current != nullptr && !current->is_claim_pending;
-    const rules::LegEndpoints previous = was_sending ? current->list_exclusive_endpoints() : rules::LegEndpoints{};
+    proto::LegState& leg = *state.mutable_legs(index);
+    const rules::Leg next = make_leg(call.get_leg_or_unused(index), leg);
+    const rules::LegEndpoints previous = was_sending ? list_kept_claims(claims, *current, next) : rules::LegEndpoints{};
     const auto lacks_claim = [&](Endpoint endpoint) {
-      return std::ranges::count(previous, endpoint) == 0 && !claims.find_own_number(endpoint) &&
+      return std::ranges::count(previous, endpoint) == 0 && !claims.find_own_number(endpoint, next.shares_endpoint) &&
              claims.find_home(endpoint.address);
     };
-    proto::LegState& leg = *state.mutable_legs(index);
-    leg.set_is_claim_pending(
-        std::ranges::any_of(make_leg(call.get_leg_or_unused(index), leg).list_exclusive_endpoints(), lacks_claim));
+    leg.set_is_claim_pending(std::ranges::any_of(claims.list_claimed_endpoints(next), lacks_claim));
     // Only a confirmation after the grant counts. Before it, another group's call can use and release the endpoint
     // without revoking this leg.
     if (leg.is_claim_pending() && current != nullptr && (was_sending || current->is_unconfirmed)) {
@@ -59,14 +64,15 @@ void PendingLegs::claim_endpoints(LegSlot slot) {
   const rules::Rule& rule = *context_.table.find_rule(slot);
   // The holder may be the pending leg of a stale call, which has only been quicker.
   Demand demand{.kind = Demand::Kind::pending_leg, .request_order = rule.get_request_order()};
-  demand.add_leg(context_.claims, rule.get_leg(slot), 0, proto::CLAIM_MODE_YIELD,
-                 [&](Endpoint endpoint, GroupId) { return !context_.claims.find_own_number(endpoint); });
+  const rules::Leg& leg = rule.get_leg(slot);
+  demand.add_leg(context_.claims, leg, 0, proto::CLAIM_MODE_YIELD,
+                 [&](Endpoint endpoint, GroupId) { return !context_.claims.find_own_number(endpoint, leg.shares_endpoint); });
   const Verdict verdict = claimant_.acquire_endpoints(demand);
   if (verdict.is_waiting) {
     waiting_slots_.insert(slot);
     return claimant_.suspend_caller([this, slot] { claim_endpoints(slot); });
   }
-  claimant_.detach_lost_targets(demand, verdict);
+  claimant_.detach_lost_targets(slot, demand, verdict);
   context_.host.execute_command([&](proto::Command& command) { command.set_grant_leg(to_underlying(slot)); });
 }
 

@@ -11,6 +11,10 @@ namespace pomona::fleet {
 // Returns the leg that `description` and `state` would become.
 rules::Leg make_leg(const rules::LegDescription& description, const proto::LegState& state);
 
+// Returns the endpoints for which `leg` needs no new claim once it has the description `next`.
+rules::LegEndpoints list_kept_claims(const rules::ClaimTable& claims, const rules::Leg& leg,
+                                     const rules::LegDescription& next);
+
 // Sets is_claim_pending in each leg of `state`, which is about to be put with `call`. A pending leg that is
 // unconfirmed stays so.
 void mark_pending_legs(const rules::RuleTable& table, const rules::CallDescription& call, proto::PutRule& state);

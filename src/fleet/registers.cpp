@@ -4,11 +4,13 @@ namespace pomona::fleet {
 namespace {
 
 // A leg from before this group exchanged claims has no entry.
-std::optional<rules::Claim> read_register(const Context& context, Endpoint endpoint) {
-  if (const std::optional<rules::Claim> claim = context.claims.find_claim(endpoint)) return claim;
-  const std::optional<Holder> holder = context.find_holder(endpoint);
-  return holder && !holder->leg.is_claim_pending ? std::optional(rules::Claim{context.settings.group, 0})
-                                                 : std::nullopt;
+std::optional<rules::Claim> find_conflict(const Context& context, Endpoint endpoint, GroupId group, bool is_shared) {
+  if (const std::optional<rules::Claim> claim = context.claims.find_conflict(endpoint, group, is_shared)) return claim;
+  const std::span<const LegSlot> slots = context.table.find_endpoint_holders(endpoint);
+  if (slots.empty()) return std::nullopt;
+  const rules::Leg& leg = context.get_holder(slots.front()).leg;
+  if (leg.is_claim_pending || (is_shared && leg.shares_endpoint)) return std::nullopt;
+  return rules::Claim{context.settings.group, 0};
 }
 
 }  // namespace
@@ -20,22 +22,24 @@ void handle_claim(Context& context, GroupId sender, const Message& request) {
   if (!home || home->group != context.settings.group || (!is_open && !request.is_repetition())) {
     return context.outbox.get_writer().add_message(sender, make_reply(request, Message::UNAVAILABLE));
   }
-  const rules::Claim claim{sender, request.number()};
-  const std::optional<rules::Claim> holder = read_register(context, endpoint);
-  const std::optional<rules::Claim> revoked_claim = find_holder(request);
   // The revocation of one of this group's own claims has already erased it.
-  const bool is_revoked = holder && holder->group != home->group && revoked_claim && revoked_claim->covers(*holder);
-  if (holder && holder->group != sender && !is_revoked) {
+  if (const auto revoked_claim = find_holder(request); revoked_claim && revoked_claim->group != home->group) {
+    context.erase_claims(endpoint, *revoked_claim, /*keeps_shared_claim=*/request.is_shared());
+  }
+  const bool has_shared_claims = context.claims.get_fleet().has_shared_claims();
+  const bool is_shared = request.is_shared() && has_shared_claims;
+  if (const std::optional<rules::Claim> holder = find_conflict(context, endpoint, sender, is_shared)) {
     Message reply = make_reply(request, Message::HELD);
     set_holder(reply, *holder);
+    reply.set_has_shared_claims(has_shared_claims);
     return context.outbox.add_after_commit(sender, std::move(reply));
   }
-  if (!holder || !holder->covers(claim)) context.set_claim(endpoint, claim);
+  context.record_claim(endpoint, {sender, request.number()}, is_shared);
   context.outbox.add_when_silent(sender, make_reply(request, Message::GRANTED));
 }
 
 void handle_release(Context& context, GroupId sender, const Message& release) {
-  context.erase_claim(get_endpoint(release), {sender, release.number()});
+  context.erase_claims(get_endpoint(release), {sender, release.number()});
 }
 
 }  // namespace pomona::fleet

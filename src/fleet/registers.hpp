@@ -1,4 +1,5 @@
-// The home group's side of a claim: one compare-and-swap register for each endpoint.
+// The home group's side of a claim: one compare-and-swap register for each endpoint, which several shared claims can
+// have at once.
 #pragma once
 
 #include "fleet/context.hpp"

@@ -64,7 +64,7 @@ bool Repeater::repeat_claims(LegSlot slot, Ssrc ssrc) {
   Demand demand{.kind = Demand::Kind::repetition};
   demand.add_leg(context_.claims, leg, 0, proto::CLAIM_MODE_YIELD, [&](Endpoint endpoint, GroupId home) {
     return state_.running_requests.contains(home) &&
-           (!leg.is_claim_pending || context_.claims.find_own_number(endpoint));
+           (!leg.is_claim_pending || context_.claims.find_own_number(endpoint, leg.shares_endpoint));
   });
   if (demand.targets.empty()) return false;
   const Verdict verdict = claimant_.acquire_endpoints(demand);
@@ -73,7 +73,7 @@ bool Repeater::repeat_claims(LegSlot slot, Ssrc ssrc) {
       if (version == membership_.get_version() && !repeat_claims(slot, ssrc)) --state_.waiting_leg_count;
     });
   }
-  claimant_.detach_lost_targets(demand, verdict);
+  claimant_.detach_lost_targets(slot, demand, verdict);
   return verdict.is_waiting;
 }
 

@@ -31,12 +31,18 @@ std::optional<Message::Type> challenge_leg(Context& context, const rules::Leg& l
   return Message::KEPT;
 }
 
-// Returns the leg that has `endpoint` under a claim up to `number`.
-std::optional<Holder> find_covered_holder(const Context& context, Endpoint endpoint, rules::ClaimNumber number) {
-  const std::optional<Holder> holder = context.find_holder(endpoint);
-  if (!holder) return std::nullopt;
-  const std::optional<rules::ClaimNumber> own_number = context.claims.find_own_number(endpoint);
-  return (own_number ? *own_number <= number : !holder->leg.is_claim_pending) ? holder : std::nullopt;
+// Returns the legs that have the endpoint of `request` under a claim up to `number`, and cannot share it with the
+// claimant.
+std::vector<LegSlot> list_covered_holders(const Context& context, const Message& request, rules::ClaimNumber number) {
+  const Endpoint endpoint = get_endpoint(request);
+  std::vector<LegSlot> slots;
+  for (const LegSlot slot : context.table.find_endpoint_holders(endpoint)) {
+    const rules::Leg& leg = context.get_holder(slot).leg;
+    if (leg.shares_endpoint && request.is_shared()) break;
+    const std::optional<rules::ClaimNumber> own_number = context.claims.find_own_number(endpoint, leg.shares_endpoint);
+    if (own_number ? *own_number <= number : !leg.is_claim_pending) slots.push_back(slot);
+  }
+  return slots;
 }
 
 }  // namespace
@@ -45,13 +51,20 @@ void handle_revocation(Context& context, Claimant& claimant, GroupId sender, con
   const std::optional<rules::Claim> claim = find_holder(request);
   if (!claim || claim->group != context.settings.group) return;
   const Endpoint endpoint = get_endpoint(request);
-  const std::optional<Holder> holder = find_covered_holder(context, endpoint, claim->number);
-  std::optional<Message::Type> type = Message::REVOKED;
-  if (holder) {
-    type = compare_claims(request, {get_endpoint_use(holder->leg, endpoint), holder->rule.get_request_order()});
-    if (type == Message::KEPT) type = challenge_leg(context, holder->leg, request);
+  const std::vector<LegSlot> slots = list_covered_holders(context, request, claim->number);
+  // As within a group, media selects no endpoint that several legs share.
+  if (slots.size() > 1 && request.mode() == proto::CLAIM_MODE_IF_SILENT) {
+    return context.outbox.add_after_commit(sender, make_reply(request, Message::KEPT));
   }
-  for (const Claimant::Contender& contender : claimant.list_contenders(endpoint, claim->number)) {
+  std::optional<Message::Type> type = Message::REVOKED;
+  for (const LegSlot slot : slots) {
+    const auto [rule, leg] = context.get_holder(slot);
+    std::optional<Message::Type> result =
+        compare_claims(request, {get_endpoint_use(leg, endpoint), rule.get_request_order()});
+    if (result == Message::KEPT) result = challenge_leg(context, leg, request);
+    if (result != Message::REVOKED && type != Message::REFUSED) type = result;
+  }
+  for (const Claimant::Contender& contender : claimant.list_contenders(endpoint, claim->number, request.is_shared())) {
     if (type == Message::REVOKED) type = compare_claims(request, contender);
   }
   if (!type) return;
@@ -61,10 +74,10 @@ void handle_revocation(Context& context, Claimant& claimant, GroupId sender, con
   }
   if (type != Message::REVOKED) return context.outbox.add_after_commit(sender, make_reply(request, *type));
 
-  if (holder) context.detach_holder(endpoint);
-  claimant.cancel_contenders(endpoint, claim->number);
-  context.erase_claim(endpoint, *claim);
-  check_invariant(!find_covered_holder(context, endpoint, claim->number), "no leg sends under a revoked claim");
+  for (const LegSlot slot : slots) context.detach_holder(slot, endpoint);
+  claimant.cancel_contenders(endpoint, claim->number, request.is_shared());
+  context.erase_claims(endpoint, *claim, /*keeps_shared_claim=*/request.is_shared());
+  check_invariant(list_covered_holders(context, request, claim->number).empty(), "no leg sends under a revoked claim");
   context.outbox.add_when_silent(sender, make_reply(request, Message::REVOKED));
 }
 

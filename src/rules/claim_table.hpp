@@ -7,8 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "common/address.hpp"
-#include "proto/rules.pb.h"
+#include "rules/rule.hpp"
 
 namespace pomona::rules {
 
@@ -33,7 +32,8 @@ constexpr Endpoint unpack_endpoint(std::uint64_t value) {
 
 inline bool is_gone(const proto::FleetState::Member& member) { return member.generation() % 2 == 1; }
 
-// Has one entry for each endpoint that this group has been granted, and for each that it has granted as the home.
+// Has an entry for each claim that this group has been granted, and for each that it has granted as the home. An
+// endpoint has at most one exclusive claim, and one shared claim per group. Only that group can have both kinds.
 class ClaimTable {
  public:
   using Shard = absl::flat_hash_map<std::uint64_t, Claim>;
@@ -51,8 +51,15 @@ class ClaimTable {
   // Returns nothing unless the endpoints of `address` need claims.
   std::optional<Home> find_home(Ipv4Address address) const;
 
-  std::optional<Claim> find_claim(Endpoint endpoint) const;
-  std::optional<ClaimNumber> find_own_number(Endpoint endpoint) const;
+  // Returns the endpoints of `leg` that need a claim if they have a home.
+  LegEndpoints list_claimed_endpoints(const Leg& leg) const {
+    return leg.shares_endpoint && !fleet_.has_shared_claims() ? LegEndpoints{} : leg.list_held_endpoints();
+  }
+
+  std::optional<Claim> find_claim(Endpoint endpoint, GroupId group, bool is_shared) const;
+  std::optional<ClaimNumber> find_own_number(Endpoint endpoint, bool is_shared) const;
+  // Returns another group's claim that rules out such a claim of `group`.
+  std::optional<Claim> find_conflict(Endpoint endpoint, GroupId group, bool is_shared) const;
   std::size_t get_claim_count() const { return claim_count_; }
   // Returns the present entries. The table copies a shard before it changes one that is shared.
   std::vector<std::shared_ptr<const Shard>> share_shards() const { return {shards_.begin(), shards_.end()}; }
@@ -68,6 +75,7 @@ class ClaimTable {
     std::optional<Home> home;
   };
 
+  std::optional<Claim> find_entry(std::uint64_t key, bool is_shared) const;
   Shard& modify_shard(std::size_t index);
   template <typename Predicate>
   void erase_claims(Predicate is_obsolete);
@@ -75,12 +83,13 @@ class ClaimTable {
   proto::FleetState fleet_;
   // Empty without other groups.
   std::vector<Range> ranges_;
-  // Empty until the first claim.
+  // Empty until the first claim. The second half has the shared claims, whose keys include the group.
   std::vector<std::shared_ptr<Shard>> shards_;
   std::size_t claim_count_ = 0;
+  std::size_t shared_claim_count_ = 0;
 };
 
-void encode_claim(Endpoint endpoint, Claim claim, proto::SetClaim& command);
+void encode_claim(Endpoint endpoint, Claim claim, bool is_shared, proto::SetClaim& command);
 
 // Removes shards until they have had `min_count` claims. Returns a serialized CommandBatch that sets those claims.
 std::string extract_claims(std::vector<std::shared_ptr<const ClaimTable::Shard>>& shards, std::size_t min_count);

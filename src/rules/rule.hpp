@@ -65,8 +65,6 @@ struct Leg : LegDescription {
   bool holds_endpoint() const { return remote.is_specified() && !is_detached; }
   bool holds_rtcp_endpoint() const { return holds_endpoint() && !is_rtcp_detached; }
   LegEndpoints list_held_endpoints() const;
-  // Returns those that no leg of another group may have.
-  LegEndpoints list_exclusive_endpoints() const { return shares_endpoint ? LegEndpoints{} : list_held_endpoints(); }
 };
 
 struct Rule {

@@ -361,7 +361,7 @@ void RuleTable::void_claims(TableObserver& observer) {
   for (std::uint32_t index = 0; index < slots_.first_unused_slot; ++index) {
     const LegSlot slot{index};
     const Rule* rule = find_rule(slot);
-    if (rule != nullptr && !rule->get_leg(slot).list_exclusive_endpoints().empty()) {
+    if (rule != nullptr && !claims_.list_claimed_endpoints(rule->get_leg(slot)).empty()) {
       set_claim_pending(slot, true, observer);
     }
   }

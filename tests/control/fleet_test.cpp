@@ -1,6 +1,4 @@
 // Claims between groups, on whole simulated relays. The checker fails a test if a packet reaches another call.
-#include <gtest/gtest-spi.h>
-
 #include "common/call_legs.hpp"
 #include "tests/control/cluster_fixture.hpp"
 
@@ -291,12 +289,92 @@ TEST_F(FleetTest, LegThatWaitsForItsClaimIsNotReaped) {
   EXPECT_TRUE(get_leg(1, call).is_claim_pending);
 }
 
-TEST_F(FleetTest, KnownIssueLegThatSharesItsEndpointIsNotDetachedByAnotherGroup) {
-  proto::Call stale = describe_call(1, get_endpoint(0));
-  stale.mutable_legs(0)->set_shares_endpoint(true);
-  ASSERT_EQ(execute_request(1, CreateCall{stale}).outcome, Outcome::ok);
-  ASSERT_EQ(execute_request(2, CreateCall{describe_call(2, get_endpoint(0))}).outcome, Outcome::ok);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_leg(1, stale).is_detached), "is_detached");
+class SharedEndpointTest : public FleetTest {
+ protected:
+  proto::Call put_call(std::size_t group, bool shares_endpoint) {
+    proto::Call call = describe_call(group, get_endpoint(0));
+    call.mutable_legs(0)->set_shares_endpoint(shares_endpoint);
+    EXPECT_EQ(execute_request(group, CreateCall{call}).outcome, Outcome::ok);
+    return call;
+  }
+
+  // Returns two calls of each group.
+  std::vector<std::pair<std::size_t, proto::Call>> put_sharing_calls() {
+    std::vector<std::pair<std::size_t, proto::Call>> calls;
+    for (const std::size_t group : {1, 0, 2, 1, 0, 2}) calls.emplace_back(group, put_call(group, true));
+    for (const auto& [group, call] : calls) EXPECT_TRUE(is_sending(group, call));
+    return calls;
+  }
+};
+
+TEST_F(SharedEndpointTest, SharingAndExclusiveLegsOfAnyGroupsDetachEachOther) {
+  for (const std::size_t exclusive_group : {2, 0}) {
+    const auto sharing_calls = put_sharing_calls();
+    const proto::Call exclusive_call = put_call(exclusive_group, false);
+    EXPECT_TRUE(is_sending(exclusive_group, exclusive_call));
+    for (const auto& [group, call] : sharing_calls) EXPECT_TRUE(get_leg(group, call).is_detached) << group;
+    put_call(1, true);
+    EXPECT_TRUE(get_leg(exclusive_group, exclusive_call).is_detached);
+  }
+}
+
+TEST_F(SharedEndpointTest, LegThatStopsSharingDetachesTheOthers) {
+  auto calls = put_sharing_calls();
+  auto [group, call] = calls.back();
+  calls.pop_back();
+  call.mutable_legs(0)->set_shares_endpoint(false);
+  // The client repeats it during the drains, and may get the response to that copy first.
+  execute_request(group, UpdateCall{call, 1});
+  ASSERT_FALSE(get_leg(group, call).shares_endpoint);
+  for (const auto& [other_group, other] : calls) EXPECT_TRUE(get_leg(other_group, other).is_detached) << other_group;
+
+  call.mutable_legs(0)->set_shares_endpoint(true);
+  ASSERT_EQ(execute_request(group, UpdateCall{call, 2}).outcome, Outcome::ok);
+  put_call(1, true);
+  EXPECT_TRUE(is_sending(group, call));
+}
+
+TEST_F(SharedEndpointTest, ClaimsOutlastARestartOfTheirHomeAndEndWithTheLastLeg) {
+  const auto calls = put_sharing_calls();
+  faults.cut_power(environment.topology.list_voter_hosts(0), 20ms);
+  scheduler.advance_time(1s);
+  ASSERT_TRUE(wait_until_settled());
+  for (const auto& [group, call] : std::span(calls).first(4)) execute_request(group, control::DeleteCall{call.id()});
+  scheduler.advance_time(300ms);
+  // Groups 0 and 2 each have an RTP and an RTCP endpoint left.
+  EXPECT_EQ(get_status().fleet.claim_count, 4U);
+  put_call(1, false);
+  for (const auto& [group, call] : std::span(calls).last(2)) EXPECT_TRUE(get_leg(group, call).is_detached) << group;
+}
+
+TEST_F(FleetTest, GroupThatMayHaveBeenDeclaredGoneWaitsForItsSbcOrForAllGroups) {
+  const Topology& topology = environment.topology;
+  const proto::Call stale = create_call(1, get_endpoint(0));
+  const proto::Call live = create_call(1, get_endpoint(0, 2000));
+  proto::Call silent = describe_call(1, get_endpoint(0, 3000));
+  ASSERT_EQ(execute_request(1, CreateCall{silent}).outcome, Outcome::ok);
+  scheduler.advance_time(200ms);
+  environment.checker.set_permits_outages(true);
+  lose_teardown(1, stale);
+  stop_group(1);
+  scheduler.advance_time(1s);
+  ASSERT_EQ(execute_request(0, control::DeclareGroupGone{GroupId{1}}).outcome, Outcome::ok);
+  create_call(2, get_endpoint(0));
+
+  for (std::size_t relay = 0; relay < topology.relay_count; ++relay) {
+    for (std::size_t index = 0; index < 2 * topology.relay_count; ++index) {
+      faults.cut_link({Plane::media, topology.get_relay_host(1, relay), topology.get_relay_host(index % 2 * 2, index / 2)},
+                      3s);
+    }
+    cluster.start_process(topology.get_relay_host(1, relay));
+  }
+  scheduler.advance_time(2900ms);
+  EXPECT_FALSE(is_sending(1, stale));
+  EXPECT_FALSE(is_sending(1, silent));
+  EXPECT_TRUE(is_sending(1, live));
+  scheduler.advance_time(1s);
+  EXPECT_TRUE(get_leg(1, stale).is_detached);
+  EXPECT_TRUE(is_sending(1, silent));
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // Orders of messages that the protocol has to survive. ScriptedFleet also checks that no two groups send to one
 // endpoint.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "rules/snapshot.hpp"
 #include "tests/fleet/scripted_fleet.hpp"
@@ -395,15 +394,48 @@ TEST_F(NodeTest, PendingLegWithTheHigherRequestOrderGetsTheEndpointInEitherOrder
   }
 }
 
-TEST_F(NodeTest, KnownIssueGroupThatWasDeclaredGoneSendsUntilAnotherAnswers) {
-  start_call(3, {"old", kEndpoint});
-  groups[3].is_running = false;
-  fleet.advance_time(kClaimTimeout + 100ms);
-  ASSERT_TRUE(groups[1].node->get_membership().declare_gone(GroupId{3}));
-  start_call(2, {"new", kEndpoint});
-  groups[3].is_running = true;
-  groups[3].take_over();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(fleet.advance_time(1s)), "two groups send");
+TEST(NewGroupTest, GroupsThatHaveBothServedAPrefixCloseItWhileEachListsItAsItsOwn) {
+  ScriptedFleet fleet(0);
+  auto& groups = fleet.groups;
+  for (const std::size_t group : {0, 1}) {
+    groups.emplace_back(group, make_configuration(0, {group, group}), fleet.now);
+    groups[group].start_call({"test", {get_sbc_address(group + 1), static_cast<std::uint16_t>(2000 + 2 * group)}});
+  }
+  groups[0].reload_configuration(make_configuration(2, {0, 1}));
+  groups[1].reload_configuration(make_configuration(2, {1, 1}));
+  fleet.advance_time(50ms);
+  for (ScriptedGroup& group : groups) group.start_call({"early", kEndpoint});
+  fleet.advance_time(1s);
+  for (ScriptedGroup& group : groups) EXPECT_THAT(group.results["early"], HasSubstr("waits for all groups"));
+  groups[1].reload_configuration(groups[0].configuration);
+  fleet.advance_time(300ms);
+  groups[1].start_call({"new", kEndpoint});
+  fleet.advance_time(300ms);
+  EXPECT_TRUE(groups[1].is_sending("new"));
+}
+
+TEST_F(NodeTest, SharingLegsIgnoreAHomeWithoutSharedClaims) {
+  Configuration configuration = groups[0].configuration;
+  configuration.has_shared_claims = false;
+  groups[0].reload_configuration(configuration);
+  for (const std::size_t group : {0, 1, 2})
+    EXPECT_LE(start_call(group, {.id = "a", .remote = kEndpoint, .shares_endpoint = true}), 3ms);
+  for (const std::size_t group : {0, 1, 2}) EXPECT_TRUE(groups[group].is_sending("a"));
+}
+
+TEST_F(NodeTest, SnapshotHasSharedClaims) {
+  for (const std::size_t group : {1, 2}) start_call(group, {.id = "a", .remote = kEndpoint, .shares_endpoint = true});
+  rules::Snapshot snapshot(*groups[0].table);
+  std::vector<std::pair<std::uint32_t, Endpoint>> claims;
+  while (const std::optional<std::string> chunk = snapshot.read_chunk()) {
+    proto::CommandBatch batch;
+    ASSERT_TRUE(batch.ParseFromString(*chunk));
+    for (const proto::Command& command : batch.commands()) {
+      if (command.set_claim().is_shared() && command.set_claim().endpoint() == rules::pack_endpoint(kEndpoint))
+        claims.emplace_back(command.set_claim().group(), kEndpoint);
+    }
+  }
+  EXPECT_THAT(claims, testing::UnorderedElementsAre(testing::Key(1), testing::Key(2)));
 }
 
 TEST_F(NodeTest, SnapshotHasTheClaimsOfItsStart) {

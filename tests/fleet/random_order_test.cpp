@@ -13,7 +13,7 @@ constexpr GroupTime kStep = 5ms;
 
 class RandomFleet {
  public:
-  explicit RandomFleet(std::uint32_t seed) : generator_(seed) {
+  RandomFleet(std::uint32_t seed, bool has_sharing_legs) : generator_(seed), has_sharing_legs_(has_sharing_legs) {
     fleet_.route_datagram = [this](const ScriptedDatagram&) {
       if (draw_index(100) >= impairment_percent_) return std::vector{GroupTime{}};
       std::vector<GroupTime> delays(draw_index(3));
@@ -59,7 +59,8 @@ class RandomFleet {
   void start_call(Port& port) {
     port.id = std::to_string(++call_number_);
     port.group = draw_index(kGroupCount);
-    fleet_.groups[port.group].start_call({port.id, port.endpoint});
+    const bool shares_endpoint = has_sharing_legs_ && draw_index(3) > 0;
+    fleet_.groups[port.group].start_call({.id = port.id, .remote = port.endpoint, .shares_endpoint = shares_endpoint});
   }
 
   void change_call(Port& port) {
@@ -104,6 +105,7 @@ class RandomFleet {
   }
 
   std::mt19937 generator_;
+  const bool has_sharing_legs_;
   ScriptedFleet fleet_{kGroupCount};
   Configuration configuration_ = fleet_.groups[0].configuration;
   Configuration previous_configuration_ = configuration_;
@@ -112,16 +114,20 @@ class RandomFleet {
   std::size_t call_number_ = 0;
 };
 
-TEST(RandomOrderTest, OneGroupSendsAndTheCurrentCallKeepsItsEndpoint) {
+class RandomOrderTest : public testing::TestWithParam<bool> {};
+
+TEST_P(RandomOrderTest, OneGroupSendsAndTheCurrentCallKeepsItsEndpoint) {
   constexpr std::uint32_t kSeedCount = 300;
   std::size_t call_count = 0;
   for (std::uint32_t seed = 0; seed < kSeedCount; ++seed) {
-    RandomFleet fleet(seed);
+    RandomFleet fleet(seed, /*has_sharing_legs=*/GetParam());
     EXPECT_NO_THROW(fleet.run_faults(); fleet.check_recovery()) << "seed " << seed;
     call_count += fleet.established_call_count;
   }
   EXPECT_GT(call_count, 20 * kSeedCount);
 }
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutSharingLegs, RandomOrderTest, testing::Bool());
 
 }  // namespace
 }  // namespace pomona::fleet

@@ -46,6 +46,7 @@ struct ScriptedCall {
   std::optional<std::uint64_t> request_order;
   // Otherwise it is put at once, as a reverted update is.
   bool waits_for_claims = true;
+  bool shares_endpoint = false;
 };
 
 class ScriptedGroup final : private Host, private rules::TableObserver {
@@ -72,6 +73,7 @@ class ScriptedGroup final : private Host, private rules::TableObserver {
     proto::Call description;
     description.set_id(call.id);
     set_endpoint(*description.add_legs()->mutable_remote(), call.remote);
+    description.mutable_legs(0)->set_shares_endpoint(call.shares_endpoint);
     if (call.request_order) description.set_request_order(*call.request_order);
     proto::PutRule state;
     state.set_call(description.SerializeAsString());
@@ -86,7 +88,9 @@ class ScriptedGroup final : private Host, private rules::TableObserver {
     leg.set_is_detached(verdict.lost_targets[0]);
     leg.set_is_rtcp_detached(verdict.lost_targets[1]);
     leg.set_slot(table->get_slots().first_unused_slot);
-    if (const auto holders = table->find_endpoint_holders(call.remote); !holders.empty()) {
+    for (auto holders = table->find_endpoint_holders(call.remote);
+         !holders.empty() && !(call.shares_endpoint && table->find_rule(holders.front())->legs[0].shares_endpoint);
+         holders = table->find_endpoint_holders(call.remote)) {
       execute_command([&](proto::Command& command) { command.set_detach_leg(to_underlying(holders.front())); });
     }
     mark_pending_legs(*table, description, state);
@@ -123,8 +127,8 @@ class ScriptedGroup final : private Host, private rules::TableObserver {
   bool commits = true;
   std::vector<ScriptedDatagram> sent_datagrams;
   std::map<std::string, std::string> results;
-  // By endpoint: when the last packet that this group has sent there has arrived.
-  std::map<Endpoint, GroupTime> arrival_times;
+  // By endpoint, and whether the leg shares it: when the last packet that this group has sent there has arrived.
+  std::map<std::pair<Endpoint, bool>, GroupTime> arrival_times;
 
  private:
   void start_epoch(std::size_t command_count) {
@@ -196,7 +200,7 @@ class ScriptedFleet {
     for (const std::size_t group : homes) groups.emplace_back(group, make_configuration(group_count, homes), now);
   }
 
-  // Throws std::logic_error if the packets of two groups can reach one endpoint.
+  // Throws std::logic_error if the packets of two groups can reach one endpoint, unless both legs share it.
   void advance_time(GroupTime duration, GroupTime step = 1ms) {
     for (const GroupTime end_time = now + duration; now < end_time;) {
       now += step;
@@ -226,14 +230,16 @@ class ScriptedFleet {
     }
     for (const rules::Rule* rule : group.table->get_unpinned_calls().rules) {
       if (rule->legs[0].is_claim_pending) continue;
-      for (const Endpoint endpoint : rule->legs[0].list_held_endpoints()) send_packet(group, endpoint);
+      for (const Endpoint endpoint : rule->legs[0].list_held_endpoints())
+        send_packet(group, endpoint, rule->legs[0].shares_endpoint);
     }
   }
 
-  void send_packet(ScriptedGroup& sender, Endpoint endpoint) {
-    sender.arrival_times[endpoint] = now + kDrainInterval;
+  void send_packet(ScriptedGroup& sender, Endpoint endpoint, bool is_shared) {
+    sender.arrival_times[{endpoint, is_shared}] = now + kDrainInterval;
     for (ScriptedGroup& group : groups) {
-      if (&group != &sender && group.arrival_times[endpoint] > now) {
+      if (&group == &sender) continue;
+      if (group.arrival_times[{endpoint, false}] > now || (!is_shared && group.arrival_times[{endpoint, true}] > now)) {
         throw std::logic_error(fmt::format("two groups send to {} at {} ms", to_string(endpoint), now / 1ms));
       }
     }

@@ -7,12 +7,6 @@
 namespace pomona::control {
 namespace {
 
-// A claim may wait for a takeover, for the drain of the leg that it revokes, and for that of the new active.
-GroupTime get_claim_timeout(const Config& config) {
-  constexpr Duration kMinTakeoverTime = 200ms;
-  return std::chrono::ceil<GroupTime>(std::max(config.admission_timeout, kMinTakeoverTime) + 2 * config.drain_interval);
-}
-
 fleet::Demand make_demand(const rules::ClaimTable& claims, const rules::CallDescription& call, const rules::Rule* rule,
                           const ClaimModes& modes, const proto::PutRule& state) {
   fleet::Demand demand{.kind = rule == nullptr ? fleet::Demand::Kind::setup : fleet::Demand::Kind::update,
@@ -21,8 +15,9 @@ fleet::Demand make_demand(const rules::ClaimTable& claims, const rules::CallDesc
     // A pending leg goes on with its own claim, unless the SBC has named the endpoint anew.
     const rules::Leg* leg = rule != nullptr ? &rule->get_leg_or_unused(index) : nullptr;
     const bool keeps_claims = leg != nullptr && !(leg->is_claim_pending && modes[index] == proto::CLAIM_MODE_TAKE);
-    const rules::LegEndpoints kept = keeps_claims ? leg->list_exclusive_endpoints() : rules::LegEndpoints{};
-    demand.add_leg(claims, fleet::make_leg(call.get_leg_or_unused(index), state.legs(index)), index,
+    const rules::Leg next = fleet::make_leg(call.get_leg_or_unused(index), state.legs(index));
+    const rules::LegEndpoints kept = keeps_claims ? fleet::list_kept_claims(claims, *leg, next) : rules::LegEndpoints{};
+    demand.add_leg(claims, next, index,
                    modes[index].value_or(proto::CLAIM_MODE_TAKE),
                    [&](Endpoint endpoint, GroupId) { return std::ranges::count(kept, endpoint) == 0; });
   }
@@ -34,6 +29,12 @@ bool is_own_address(const Config& config, Ipv4Address address) {
 }
 
 }  // namespace
+
+// A claim may wait for a takeover, for the drain of the leg that it revokes, and for that of the new active.
+GroupTime get_claim_timeout(const Config& config) {
+  constexpr Duration kMinTakeoverTime = 200ms;
+  return std::chrono::ceil<GroupTime>(std::max(config.admission_timeout, kMinTakeoverTime) + 2 * config.drain_interval);
+}
 
 ClaimModes to_claim_modes(const EndpointClaims& claims) {
   ClaimModes modes;
@@ -60,7 +61,10 @@ void ClaimService::apply_config(FeatureLevel feature_level) {
   feature_level_ = feature_level;
   // The level never falls, but an assignment may state it later than the table does.
   is_enabled_ = feature_level >= FeatureLevel::release_0_3 || !get_table().get_claims().get_fleet().members().empty();
-  if (is_enabled_) node_.get_membership().apply_configuration({config_.group_prefixes, config_.group_addresses});
+  if (!is_enabled_) return;
+  const bool has_shared_claims =
+      feature_level >= FeatureLevel::release_0_3_1 || get_table().get_claims().get_fleet().has_shared_claims();
+  node_.get_membership().apply_configuration({config_.group_prefixes, config_.group_addresses, has_shared_claims});
 }
 
 void ClaimService::void_claims() {

@@ -8,6 +8,9 @@ namespace pomona::control {
 // How each leg of a request competes with the calls of other groups. A leg without a mode takes a changed endpoint.
 using ClaimModes = std::array<std::optional<proto::ClaimMode>, kMaxTotalLegCount>;
 
+// Returns how long a request waits for its claims, and how long a group must be silent before it can be declared gone.
+GroupTime get_claim_timeout(const Config& config);
+
 ClaimModes to_claim_modes(const EndpointClaims& claims);
 
 // Returns whether this group may give new legs endpoints of `address`.
