@@ -18,8 +18,7 @@ Failure make_failure(const Target& target, bool is_conflict, std::string_view pr
 Verdict Claimant::acquire_endpoints(const Demand& demand) {
   check_invariant(waiting_ == nullptr, "a caller that waits leaves a continuation");
   const bool is_resumed = resumed_ != nullptr && resumed_->demand == demand;
-  if (!is_resumed &&
-      std::ranges::all_of(demand.targets, std::bind_front(&Claimant::is_free_at_home, this))) {
+  if (!is_resumed && std::ranges::all_of(demand.targets, std::bind_front(&Claimant::is_free_at_home, this))) {
     record_grants(demand, context_.generate_number(), {});
     return {};
   }
@@ -104,7 +103,8 @@ void Claimant::handle_reply(GroupId sender, const Message& reply) {
   if (is_due) due_numbers_.push_back(acquisition.number);
 }
 
-std::vector<Claimant::Contender> Claimant::list_contenders(Endpoint endpoint, rules::ClaimNumber number, bool omits_shared) {
+std::vector<Claimant::Contender> Claimant::list_contenders(Endpoint endpoint, rules::ClaimNumber number,
+                                                           bool omits_shared) {
   std::vector<Contender> contenders;
   visit_contenders(endpoint, number, omits_shared, [&](const Acquisition& acquisition, std::size_t index) {
     contenders.push_back({acquisition.demand.targets[index].use, acquisition.demand.request_order});
@@ -173,9 +173,11 @@ Verdict Claimant::advance_acquisition(Acquisition& acquisition) {
 }
 
 // The register is written only together with the rule, so it is read anew each time.
-void Claimant::read_own_register(const Acquisition& acquisition, const Target& target, bool is_open, Progress& progress) {
+void Claimant::read_own_register(const Acquisition& acquisition, const Target& target, bool is_open,
+                                 Progress& progress) {
   const std::optional<rules::Claim> holder =
-      is_open ? context_.claims.find_conflict(target.endpoint, context_.settings.group, target.is_shared) : std::nullopt;
+      is_open ? context_.claims.find_conflict(target.endpoint, context_.settings.group, target.is_shared)
+              : std::nullopt;
   if (!is_open) record_outage(context_.settings.group);
   progress.is_home_unavailable = !is_open;
   progress.is_granted = is_open && !holder;

@@ -15,7 +15,8 @@ void Demand::add_leg(const rules::ClaimTable& claims, const rules::Leg& leg, std
     const EndpointUse use = get_endpoint_use(leg, endpoint);
     // RTP from a candidate says nothing about an unrelated RTCP endpoint.
     const bool yields = use == EndpointUse::rtcp && mode == proto::CLAIM_MODE_IF_SILENT;
-    targets.push_back({endpoint, use, yields ? proto::CLAIM_MODE_YIELD : mode, static_cast<std::uint8_t>(leg_index), leg.shares_endpoint});
+    targets.push_back({endpoint, use, yields ? proto::CLAIM_MODE_YIELD : mode, static_cast<std::uint8_t>(leg_index),
+                       leg.shares_endpoint});
   }
 }
 

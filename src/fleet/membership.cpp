@@ -112,9 +112,8 @@ bool Membership::has_other_configuration(GroupId group) const {
 }
 
 bool Membership::has_heard_all_peers() const {
-  return std::ranges::all_of(list_peers(), [this](GroupId group) {
-    return has_same_configuration(group) || has_other_configuration(group);
-  });
+  return std::ranges::all_of(
+      list_peers(), [this](GroupId group) { return has_same_configuration(group) || has_other_configuration(group); });
 }
 
 Members Membership::list_members() const {

@@ -65,8 +65,9 @@ void PendingLegs::claim_endpoints(LegSlot slot) {
   // The holder may be the pending leg of a stale call, which has only been quicker.
   Demand demand{.kind = Demand::Kind::pending_leg, .request_order = rule.get_request_order()};
   const rules::Leg& leg = rule.get_leg(slot);
-  demand.add_leg(context_.claims, leg, 0, proto::CLAIM_MODE_YIELD,
-                 [&](Endpoint endpoint, GroupId) { return !context_.claims.find_own_number(endpoint, leg.shares_endpoint); });
+  demand.add_leg(context_.claims, leg, 0, proto::CLAIM_MODE_YIELD, [&](Endpoint endpoint, GroupId) {
+    return !context_.claims.find_own_number(endpoint, leg.shares_endpoint);
+  });
   const Verdict verdict = claimant_.acquire_endpoints(demand);
   if (verdict.is_waiting) {
     waiting_slots_.insert(slot);

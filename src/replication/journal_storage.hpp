@@ -45,6 +45,8 @@ class JournalStorage {
   // The disk copy takes only published bytes. Their sync starts now, or when the running one ends.
   virtual void publish_version(JournalVersion version, std::uint64_t size) = 0;
   virtual JournalVersion get_synced_version() const = 0;
+  // Returns whether a power loss erases even what has been synced.
+  virtual bool is_volatile() const = 0;
   // Returns why the disk copy does not follow, or an empty string.
   virtual std::string get_sync_error() const = 0;
 };

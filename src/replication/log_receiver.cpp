@@ -95,6 +95,7 @@ std::optional<Message> LogReceiver::take_reply() {
   } else if (sequence_ != 0) {
     reply.mutable_confirmation()->set_last_index(stored_index);
     encode_entry_id(replied_synced_entry_ = synced_entry, *reply.mutable_confirmation()->mutable_synced_entry());
+    reply.mutable_confirmation()->set_is_volatile(store_.is_volatile());
   } else {
     if (stored_index < state_.log.get_last_index()) reply.mutable_position()->set_stored_index(stored_index);
     reply.mutable_position()->set_applied_index(state_.applied_index);

@@ -45,6 +45,7 @@ Result<> LogSender::handle_message(const Message& message) {
   } else if (message.has_confirmation()) {
     return handle_confirmation(message.sequence(), message.confirmation().last_index()).map([&] {
       synced_entry_ = decode_entry_id(message.confirmation().synced_entry());
+      is_volatile_ = message.confirmation().is_volatile();
     });
   }
   return {};

@@ -29,6 +29,7 @@ class LogSender {
   LogIndex get_match_index() const { return match_index_; }
   // The last entry of the follower's disk copy, which may be of another log.
   EntryId get_synced_entry() const { return synced_entry_; }
+  bool is_volatile() const { return is_volatile_; }
   // The follower is known to need the entries after this index.
   LogIndex get_retention_index() const;
   // With `needs_commit`, the follower is confirmed only once all that it has applied is committed.
@@ -74,6 +75,7 @@ class LogSender {
   Session session_;
   LogIndex match_index_ = 0;
   EntryId synced_entry_;
+  bool is_volatile_ = false;
   Message::EngineCoverage engine_coverage_ = Message::FEW;
   bool is_required_ = false;
   failover::RunningTime requirement_time_;

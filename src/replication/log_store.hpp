@@ -18,6 +18,7 @@ class LogStore {
   LogIndex write_entries(bool is_active);
   // Returns the last entry of the disk copy. Without a journal, the whole log counts as synced.
   EntryId get_synced_entry() const;
+  bool is_volatile() const { return !journal_ || journal_->get_storage().is_volatile(); }
   // The log has all that has been acknowledged. Sets JournalReport::is_intact, after the entries that it covers.
   void mark_intact(bool is_active);
   // Returns the time of the next call.

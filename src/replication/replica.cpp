@@ -90,9 +90,11 @@ TimePoint Replica::poll_journal(TimePoint now) {
 LogIndex Replica::poll_syncs(TimePoint now) {
   check_invariant(is_active(), "poll_syncs requires the active role");
   state_.clock.advance_to(now);
-  SyncTracker::SyncedEntries entries{{failover::to_voter_id(state_.config.self.relay), store_.get_synced_entry()}};
-  for (const auto& [member, sender] : senders_) entries.emplace_back(member.id, sender.get_synced_entry());
-  sync_tracker_.count_syncs(assignment_.sync_voters, entries, state_);
+  SyncTracker::Copies copies{{failover::to_voter_id(state_.config.self.relay), store_.get_synced_entry(),
+                              store_.is_volatile(), /*is_required=*/true}};
+  for (const auto& [member, sender] : senders_)
+    copies.push_back({member.id, sender.get_synced_entry(), sender.is_volatile(), sender.is_required()});
+  sync_tracker_.count_syncs(assignment_.sync_voters, copies, state_);
   if (assignment_.feature_level >= FeatureLevel::release_0_3_1 && sync_tracker_.get_synced_voters()) {
     state_.is_quorum_synced = true;
     store_.mark_intact(/*is_active=*/true);

@@ -12,12 +12,19 @@ inline constexpr Duration kSyncTimeout = 1s;
 // On the active, for one epoch: finds the index up to which a quorum of the voters has synced the log to disk.
 class SyncTracker {
  public:
-  // The last entry of each voter's disk copy.
-  using SyncedEntries = absl::InlinedVector<std::pair<failover::VoterId, EntryId>, failover::kMaxVoterCount>;
+  // One voter's disk copy.
+  struct Copy {
+    failover::VoterId voter{};
+    EntryId last_entry;
+    // See JournalStorage::is_volatile.
+    bool is_volatile = false;
+    // Commits wait for its voter, so a recovery reads it.
+    bool is_required = false;
+  };
+  using Copies = absl::InlinedVector<Copy, failover::kMaxVoterCount>;
 
   // Without `voters`, the whole log counts as synced.
-  void count_syncs(const std::optional<failover::VoterSets>& voters, const SyncedEntries& entries,
-                   const ReplicaState& state);
+  void count_syncs(const std::optional<failover::VoterSets>& voters, const Copies& copies, const ReplicaState& state);
 
   // It never decreases.
   LogIndex get_synced_index() const { return synced_index_; }

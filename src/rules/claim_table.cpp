@@ -129,7 +129,8 @@ std::string extract_claims(std::vector<std::shared_ptr<const ClaimTable::Shard>>
   for (std::size_t count = 0; count < min_count && !shards.empty(); shards.pop_back()) {
     for (const auto& [key, claim] : *shards.back()) {
       proto::Command& command = batch.commands().empty() ? *batch.add_commands() : *batch.mutable_commands(0);
-      encode_claim(unpack_endpoint(key), claim, /*is_shared=*/shards.size() > kShardCount, *command.mutable_set_claim());
+      encode_claim(unpack_endpoint(key), claim, /*is_shared=*/shards.size() > kShardCount,
+                   *command.mutable_set_claim());
       batch.AppendToString(&chunk);
     }
     count += shards.back()->size();

@@ -29,11 +29,16 @@ const std::filesystem::path& select_runtime_directory(const VoterDirectories& di
   return directories.runtime.empty() ? directories.state : directories.runtime;
 }
 
-void check_runtime_directory(const std::string& directory) {
+bool is_in_memory(const std::string& directory) {
   struct statfs status {};
+  return directory.empty() ||
+         (statfs(directory.c_str(), &status) == 0 && (status.f_type == TMPFS_MAGIC || status.f_type == RAMFS_MAGIC));
+}
+
+void check_runtime_directory(const std::string& directory) {
   if (directory.empty()) {
     spdlog::warn("event=journal_not_stored reason=\"without runtime_directory, each restart loses the journal\"");
-  } else if (statfs(directory.c_str(), &status) == 0 && status.f_type != TMPFS_MAGIC) {
+  } else if (!is_in_memory(directory)) {
     spdlog::warn(
         "event=journal_on_disk directory={:?} reason=\"a disk can delay commits; set runtime_directory to a tmpfs\"",
         directory);
@@ -45,6 +50,7 @@ void check_runtime_directory(const std::string& directory) {
 JournalFiles::JournalFiles(const VoterDirectories& directories, GroupId group, failover::VoterId voter,
                            std::function<void()> handle_sync)
     : copy_path_(make_path(directories.state, format_file_stem(group, voter) + ".journal-copy")),
+      is_volatile_(is_in_memory(directories.state)),
       boot_id_(read_boot_id()),
       stamp_path_(make_path(select_runtime_directory(directories), format_file_stem(group, voter) + ".journal-stamp")),
       // Before the copier exists, because that removes a temporary file which another process may own.
@@ -52,6 +58,11 @@ JournalFiles::JournalFiles(const VoterDirectories& directories, GroupId group, f
       copier_(copy_path_, std::move(handle_sync)) {
   const std::filesystem::path& directory = select_runtime_directory(directories);
   check_runtime_directory(directory);
+  if (is_volatile_) {
+    spdlog::warn(
+        "event=state_in_memory directory={:?} reason=\"a power loss erases this voter; set state_directory to a disk\"",
+        directories.state.string());
+  }
   get_file(File::current).path = directory / (format_file_stem(group, voter) + ".journal");
   get_file(File::next).path = get_file(File::current).path + ".next";
   // A load takes an unreadable file for lost, and then overwrites it. A wrong owner or mode must not cost the calls.

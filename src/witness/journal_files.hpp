@@ -28,6 +28,7 @@ class JournalFiles final : public replication::JournalStorage {
 
   void publish_version(replication::JournalVersion version, std::uint64_t size) override;
   replication::JournalVersion get_synced_version() const override { return copier_.get_synced_version(); }
+  bool is_volatile() const override { return is_volatile_; }
   std::string get_sync_error() const override { return copier_.get_error(); }
 
  private:
@@ -46,6 +47,7 @@ class JournalFiles final : public replication::JournalStorage {
   void close_file(File file);
 
   const std::string copy_path_;
+  const bool is_volatile_;
   const std::string boot_id_;
   // Holds the lock, the boot's identifier and change_deadline_. Absent without a directory.
   std::string stamp_path_;

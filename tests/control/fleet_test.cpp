@@ -363,8 +363,8 @@ TEST_F(FleetTest, GroupThatMayHaveBeenDeclaredGoneWaitsForItsSbcOrForAllGroups) 
 
   for (std::size_t relay = 0; relay < topology.relay_count; ++relay) {
     for (std::size_t index = 0; index < 2 * topology.relay_count; ++index) {
-      faults.cut_link({Plane::media, topology.get_relay_host(1, relay), topology.get_relay_host(index % 2 * 2, index / 2)},
-                      3s);
+      faults.cut_link(
+          {Plane::media, topology.get_relay_host(index % 2 * 2, index / 2), topology.get_relay_host(1, relay)}, 3s);
     }
     cluster.start_process(topology.get_relay_host(1, relay));
   }

@@ -77,6 +77,33 @@ TEST_F(SyncTest, RequestsDuringASyncShareAMessageButAnAnchorDoesNotWait) {
   EXPECT_EQ(count_messages(0ms), 1U);
 }
 
+TEST_F(SyncTest, CopyInMemoryReplacesNoDiskThatARecoveryWouldRead) {
+  for (const std::size_t memory_index : {0, 3}) {
+    for (std::size_t index = 0; index < journals.size(); ++index) journals[index].is_in_memory = index == memory_index;
+    hang_disks({1});
+    const RequestId request = submit_request(SetEngineDraining{"2", memory_index == 0});
+    advance_time(500ms);
+    EXPECT_FALSE(is_answered(request)) << memory_index;
+    resume_disk(1);
+    EXPECT_EQ(wait_for_response(request).outcome, Outcome::ok);
+  }
+}
+
+TEST_F(SyncTest, CopyInMemoryCompletesTheQuorumWhileAVoterWithADiskIsDown) {
+  journals[3].is_in_memory = true;
+  get_active().is_running = false;
+  start_epoch(1, {2});
+  wait_until_serving();
+  EXPECT_LT(measure_setup("b", 2000), 50ms);
+}
+
+// Such a group cannot recover from a power loss.
+TEST_F(SyncTest, CopiesInMemoryCountIfTheDisksAreNoQuorum) {
+  for (const std::size_t index : {2, 3}) journals[index].is_in_memory = true;
+  hang_disks({1});
+  EXPECT_LT(measure_setup("b", 2000), 50ms);
+}
+
 TEST_F(SyncTest, HungDiskOfTheActiveCostsNothing) {
   const Duration duration = measure_setup("b", 2000);
   hang_disks({0});

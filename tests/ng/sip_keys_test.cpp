@@ -243,8 +243,7 @@ TEST_F(SipKeys, FinalResponseWithANewTagContinuesTheEarlyDialog) {
   send_media(call_id, 1, 5000);
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
   const SipMessage reinvite = make_request("INVITE", 2, make_sdp(4002));
-  for (const SipMessage& message :
-       {reinvite, reinvite.make_response(183, make_sdp(5002)), reinvite.make_response(488)})
+  for (const SipMessage& message : {reinvite, reinvite.make_response(183, make_sdp(5002)), reinvite.make_response(488)})
     forward(message);
   EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
   forward(make_request("BYE", 3));

@@ -96,6 +96,7 @@ class MemoryJournalStorage final : public JournalStorage {
   }
 
   JournalVersion get_synced_version() const override { return synced_version_; }
+  bool is_volatile() const override { return is_in_memory; }
   std::string get_sync_error() const override { return sync_error; }
 
   // Of both runtime files together, in bytes.
@@ -103,6 +104,7 @@ class MemoryJournalStorage final : public JournalStorage {
   // With the space that other programs use.
   std::uint64_t total_size = UINT64_MAX;
   bool is_current_file_foreign = false;
+  bool is_in_memory = false;
   std::string disk_copy;
   // What the preamble of the disk copy had before the last sync.
   std::uint64_t previous_synced_size = 0;

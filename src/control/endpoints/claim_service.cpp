@@ -17,8 +17,7 @@ fleet::Demand make_demand(const rules::ClaimTable& claims, const rules::CallDesc
     const bool keeps_claims = leg != nullptr && !(leg->is_claim_pending && modes[index] == proto::CLAIM_MODE_TAKE);
     const rules::Leg next = fleet::make_leg(call.get_leg_or_unused(index), state.legs(index));
     const rules::LegEndpoints kept = keeps_claims ? fleet::list_kept_claims(claims, *leg, next) : rules::LegEndpoints{};
-    demand.add_leg(claims, next, index,
-                   modes[index].value_or(proto::CLAIM_MODE_TAKE),
+    demand.add_leg(claims, next, index, modes[index].value_or(proto::CLAIM_MODE_TAKE),
                    [&](Endpoint endpoint, GroupId) { return std::ranges::count(kept, endpoint) == 0; });
   }
   return demand;

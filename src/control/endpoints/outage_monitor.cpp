@@ -31,8 +31,8 @@ void OutageMonitor::begin_epoch(bool has_lost_changes, FeatureLevel feature_leve
   const GroupTime entry_time = state_.get_table().get_entry_time();
   // An active of an earlier release appends nothing while it is idle.
   service_time_ = feature_level >= FeatureLevel::release_0_3 && entry_time > 0s ? entry_time : state_.get_time();
-  const bool may_be_gone =
-      state_.get_table().get_claims().has_other_groups() && state_.get_time() - service_time_ > get_claim_timeout(config_);
+  const bool may_be_gone = state_.get_table().get_claims().has_other_groups() &&
+                           state_.get_time() - service_time_ > get_claim_timeout(config_);
   if (has_lost_changes) suspend_legs(/*includes_silent_legs=*/true);
   if (is_outage_duration_unknown_) suspend_legs(/*includes_silent_legs=*/false);
   check_outage_duration();
