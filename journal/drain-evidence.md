@@ -43,6 +43,6 @@ These were decided by argument, and by the tests that are named.
 
 ## The simulated stall
 
-The episode `stalled_sbc_path` held the packets to an SBC for up to 1.5 s, mostly with a crash. The commit "Remove the episode with a stalled path" takes it out again, because 2 of its first 25 seeds fail.
-Seed 17 is [a restart during the stall](bugs/restart-in-a-stall-skips-the-path-check.md), with a single relay. In seed 21 the checker expects a call's last packet within 100 ms of an ng `delete`, which waits for no drain. The port had no new call.
+The episode `stalled_sbc_path` held the packets to an SBC for up to 1.5 s, mostly with a crash. The commit "Remove the episode with a stalled path" took it out, because 2 of its first 25 seeds failed. It is back since both causes were fixed.
+Seed 17 is [a restart during the stall](bugs/restart-in-a-stall-skips-the-path-check.md), with a single relay. Seed 21 was [a wrong check](bugs/checker-expects-a-drain-after-an-ng-delete.md).
 A first version also failed the check that the cluster settles within 5 s, because one stall lengthens that SBC's drains for 40 s.

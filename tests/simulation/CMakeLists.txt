@@ -15,6 +15,7 @@ foreach(group_count 2 3 4)
 endforeach()
 
 foreach(episode crash_after_loss crash_after_control_outage crash_after_standby_pause crash_after_standby_restart
-    all_relay_restart power_loss operator_recovery disk_loss journal_damage full_runtime_directory voter_change)
+    all_relay_restart power_loss operator_recovery disk_loss journal_damage full_runtime_directory voter_change
+    stalled_sbc_path)
   add_test(NAME simulation_${episode} COMMAND pomona-simulation --episode ${episode} --count 25 --jobs 1)
 endforeach()

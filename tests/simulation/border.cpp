@@ -285,7 +285,8 @@ void Border::send_datagram(Endpoint source, Endpoint destination, Bytes payload)
 void Border::receive_frame(const Frame& frame) {
   if (const auto udp = packet::parse_udp_frame(frame)) {
     if (udp->header.source.port == kNgPort) return ng_client_.receive_datagram(to_string_view(udp->payload));
-    return environment_.checker.check_border_packet(udp->header.source, udp->header.destination, udp->payload);
+    return environment_.checker.check_border_packet(udp->header.source, udp->header.destination, udp->payload,
+                                                    environment_.network.get_hold_duration());
   }
   const auto [ethernet, ether_type, payload] = packet::parse_ethernet(frame).value();
   const auto ipv4 = packet::parse_ipv4(payload);

@@ -59,6 +59,7 @@ void Checker::record_acknowledgment(CallNumber call, const std::vector<Endpoint>
 void Checker::record_call_end(CallNumber call) { live_calls_.erase(call); }
 
 void Checker::record_deletion(CallNumber call, bool is_drained) {
+  calls_[call].is_drained = is_drained;
   calls_[call].drain_deadline = scheduler_.get_time() + (is_drained ? 0s : control::Config{}.drain_interval);
   if (!calls_[call].has_overdue_setup) calls_[call].deletion_time = scheduler_.get_time();
 }
@@ -145,14 +146,15 @@ void Checker::record_lost_packet(Bytes packet) {
   calls_[tag.call].legs.at(tag.leg).continuity.record_lost_audio(tag.format.clock_rate);
 }
 
-void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes packet) {
+void Checker::check_border_packet(Endpoint source, Endpoint destination, Bytes packet, Duration hold_duration) {
   const Tag tag = get_tag(packet);
   const bool is_rtcp = packet::is_rtcp(packet);
   // RTCP uses the port after that of RTP, on both sides.
   source.port -= is_rtcp;
   destination.port -= is_rtcp;
   Call& call = calls_[tag.call];
-  check_promise(scheduler_.get_time() < call.drain_deadline,
+  // The reply to an ng delete waits for no drain, so it bounds only the relay's sending. The next owner's reply waits.
+  check_promise(scheduler_.get_time() - (call.is_drained ? 0s : hold_duration) < call.drain_deadline,
                 "P2: a packet of call {} arrived after its teardown was acknowledged", tag.call);
   // Media may overtake the acknowledgment of its own setup.
   if (call.leg_count == 0) return;

@@ -76,7 +76,8 @@ class Checker {
   void check_continuity(std::size_t group, Bytes packet, std::uint16_t epoch, TimePoint send_time);
   // The same kind of packet was lost on the relay's own link, or dropped by the guard.
   void record_lost_packet(Bytes packet);
-  void check_border_packet(Endpoint source, Endpoint destination, Bytes packet);
+  // A stall of the network has held the packet for `hold_duration`.
+  void check_border_packet(Endpoint source, Endpoint destination, Bytes packet, Duration hold_duration);
   void check_engine_packet(CallNumber session_call, std::size_t leg, Bytes packet);
   // A listing that was requested at `request_time` has the call.
   void check_listed_call(CallNumber call, TimePoint request_time);
@@ -120,6 +121,8 @@ class Checker {
     std::size_t leg_count = 0;
     // From then on, no packet may reach the border.
     TimePoint drain_deadline = TimePoint::max();
+    // The acknowledgment of its teardown has waited for the drain.
+    bool is_drained = false;
     bool is_lost = false;
     bool has_overdue_setup = false;
     bool is_bridged = false;

@@ -34,6 +34,7 @@ std::span<const Episode::Kind> Episode::list_kinds() {
       {"switchover", &Episode::switch_over},
       {"drain", &Episode::drain_engine, true, false},
       {"control_outage", &Episode::cut_control_network, false, false},
+      {"stalled_sbc_path", &Episode::stall_border_path, false, false},
       {"crash_after_loss", &Episode::degrade_and_kill_active},
       {"crash_after_control_outage", &Episode::cut_control_network_and_kill_active},
       {"crash_after_standby_pause", &Episode::pause_standbys_and_kill_active},
@@ -77,6 +78,18 @@ void Episode::restart_all_relays_among_random_faults() {
     faults_.restart_host(topology_.get_relay_host(group_, relay), scheduler_.draw_scaled_duration(1s));
   }
   inject_random_faults();
+}
+
+// Calls end and ports are reused meanwhile, and a drain covers a stall up to its timeout.
+void Episode::stall_border_path() {
+  expect_service(kNoDeadline);
+  cluster_.environment.checker.set_permits_outages(true);
+  const Duration duration = scheduler_.draw_duration(dataplane::kPathCheckTimeout);
+  faults_.stall_path(topology_.get_border_host(scheduler_.draw_index(topology_.group_count)), duration);
+  scheduler_.advance_time(scheduler_.draw_duration(duration));
+  if (scheduler_.draw_event(0.7)) faults_.crash_host(scheduler_.draw_event(0.7) ? active_ : standby_, duration_);
+  // The stall's round trips lengthen that SBC's drains for 40 s (docs/media.md), which is part of the fault.
+  scheduler_.advance_time(duration + 40s);
 }
 
 void Episode::crash_active() {

@@ -48,6 +48,7 @@ class Episode {
   void drain_engine();
   void degrade_and_kill_active();
   void cut_control_network();
+  void stall_border_path();
   void cut_control_network_and_kill_active();
   void pause_standbys_and_kill_active();
   void restart_standbys_and_kill_active();

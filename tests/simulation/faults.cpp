@@ -407,6 +407,12 @@ void FaultInjector::silence_engines(Duration duration) {
   schedule_end(duration, [] {});
 }
 
+void FaultInjector::stall_path(HostIndex host, Duration duration) {
+  scheduler_.add_trace("stall the path to host {} for {} ms", host, to_milliseconds(duration));
+  environment_.network.stall_end_times[host] = scheduler_.get_time() + duration;
+  schedule_end(duration, [this, host] { environment_.network.stall_end_times.erase(host); });
+}
+
 void FaultInjector::impair_host(HostIndex host, Duration duration) {
   const auto draw_share = [this] { return static_cast<double>(scheduler_.draw_index(4)) / 10; };
   const Impairment impairment{draw_share(), draw_share(), draw_share(), scheduler_.draw_scaled_duration(50ms)};

@@ -28,6 +28,8 @@ class FaultInjector {
   void lose_packets(Plane plane, HostIndex host, Duration duration);
   // The relay's control thread runs for a quarter of each `period`.
   void starve_control_thread(HostIndex host, Duration period, Duration duration);
+  // The media network holds the packets to `host`, and delivers them at the end.
+  void stall_path(HostIndex host, Duration duration);
   void stall_media(std::size_t engine_index, Duration duration);
   void drop_announcements(std::size_t group, Duration duration);
   void drain_engine(std::size_t group, std::size_t engine_index, Duration duration);

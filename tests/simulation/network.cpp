@@ -35,7 +35,16 @@ Impairment Network::get_impairment(Plane plane, HostIndex source, HostIndex dest
 void Network::send_packet(Plane plane, HostIndex source, HostIndex destination, Task deliver) {
   const Impairment impairment = get_impairment(plane, source, destination);
   if (!is_reachable(plane, source, destination) || scheduler_.draw_event(impairment.loss)) return;
-  const Duration delay = kLinkDelay + impairment.delay;
+  Duration delay = kLinkDelay + impairment.delay;
+  if (const auto stall = stall_end_times.find(destination); stall != stall_end_times.end() && plane == Plane::media) {
+    const Duration hold_duration = std::max<Duration>(stall->second - scheduler_.get_time() - delay, 0s);
+    delay += hold_duration;
+    deliver = [this, hold_duration, deliver = std::move(deliver)] {
+      hold_duration_ = hold_duration;
+      deliver();
+      hold_duration_ = 0s;
+    };
+  }
   if (scheduler_.draw_event(impairment.duplication)) scheduler_.schedule_task(delay, deliver);
   scheduler_.schedule_task(delay + (scheduler_.draw_event(impairment.reordering) ? 40ms : 0ms), std::move(deliver));
 }

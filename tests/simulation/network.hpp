@@ -37,15 +37,20 @@ class Network {
   Impairment get_impairment(Plane plane, HostIndex source, HostIndex destination) const;
   // Runs `deliver` for each copy of a packet that arrives. Packets keep their order unless an impairment reorders.
   void send_packet(Plane plane, HostIndex source, HostIndex destination, Task deliver);
+  // Returns for how long a stall has held the packet that is being delivered.
+  Duration get_hold_duration() const { return hold_duration_; }
 
   std::multiset<Cut> cuts;
   // Of both interfaces of a host.
   std::map<HostIndex, Impairment> impairments;
+  // By host: until when the media network holds the packets to it, in order.
+  std::map<HostIndex, TimePoint> stall_end_times;
   // The share of packets that one interface loses in each direction, or with kAnyHost the whole plane.
   std::map<std::pair<Plane, HostIndex>, double> losses;
 
  private:
   Scheduler& scheduler_;
+  Duration hold_duration_{};
 };
 
 // An ordered stream of messages in each direction, like TCP: a cut or loss delays messages, and a reset loses the rest.
