@@ -20,11 +20,11 @@ Cores, with 2,000 HTTP setups/s and journals on tmpfs. "After" includes the end 
 | Lab: borders' signaling | 2.0 | 0.4 | 2.5 | 0.5 |
 | Lab: engines | 0.9 | 0.3 | 6.1 | 5.9 |
 | Lab: segment | 3.2 | 3.0 | 6.6 | 6.7 |
-| All | 21.7 | 14.7 | 29.0 | 26.5 |
+| All | 21.7 | 14.7 | 29.0 | About 27 |
 | The active's workers wait for a CPU | 0.4 | 0.3 | 1.9 | 0.8 |
 | Verdict | Failed | Passed | Load not generated | Passed |
 
-Two thirds of the load on engines are the lab's. Its "before" column is from a saturated machine, whose long queues made the batches larger and so each packet cheaper.
+Two thirds of the load on engines are the lab's. The last column combines three runs. The "before" column is from a saturated machine, whose long queues made the batches larger and so each packet cheaper.
 
 | Worst gap, ms; packets lost in a switchover | Before | After |
 |---|---|---|
@@ -87,7 +87,7 @@ After a takeover, each stream's first packet reads its whole leg, which was pref
 | **One object, two to four ahead of each that is processed** | **155** |
 
 For two lines per object, the burst is best: 25 ns against 30 to 40. So the processor seems to drop prefetches once its 24 miss buffers are busy. The forwarder now finds legs in bursts, reads the hot line three packets ahead, and
-prefetches the rest of that one leg if the packet will need it. At 24 M packets/s, the longest latency after a takeover fell from 29 to 9 ms.
+prefetches the rest of that one leg if the packet will need it. At 24 M packets/s, the longest latency after a takeover fell from 29 to 9 ms, in runs between which the standbys also stopped polling.
 
 I first left out the second prefetch of the hot line, which [worker-cost.md](worker-cost.md) had found. That cost about 0.15 cores at 24 M packets/s.
 
