@@ -19,7 +19,8 @@ struct PayloadFormat {
         format_parameters(codec.format_parameters()),
         clock_rate(codec.clock_rate()),
         payload_type(static_cast<std::uint8_t>(codec.payload_type())),
-        channel_count(static_cast<std::uint8_t>(codec.channel_count())) {}
+        channel_count(static_cast<std::uint8_t>(codec.channel_count())),
+        is_voiceband_data(codec.is_voiceband_data()) {}
 
   bool operator==(const PayloadFormat&) const = default;
 
@@ -29,6 +30,7 @@ struct PayloadFormat {
   std::uint8_t payload_type;
   // 0 if not stated.
   std::uint8_t channel_count;
+  bool is_voiceband_data;
 };
 
 inline proto::Codec to_proto(const PayloadFormat& format) {
@@ -38,6 +40,7 @@ inline proto::Codec to_proto(const PayloadFormat& format) {
   codec.set_clock_rate(format.clock_rate);
   codec.set_channel_count(format.channel_count);
   codec.set_format_parameters(std::string(format.format_parameters));
+  codec.set_is_voiceband_data(format.is_voiceband_data);
   return codec;
 }
 
@@ -45,10 +48,19 @@ inline bool has_name(const PayloadFormat& format, std::initializer_list<std::str
   return std::ranges::any_of(names, [&](auto name) { return equals_ignoring_case(format.name, name); });
 }
 
-// Whether rtpengine can transcode to the codec. Its replies may list any other codec too.
-inline bool has_encoder(const PayloadFormat& format) {
-  return has_name(format, {"PCMU", "PCMA", "G722", "G723", "G729", "G729a", "GSM", "AMR", "AMR-WB", "opus", "speex"});
+// The codecs to which rtpengine can transcode. Stored calls have masks of these indexes, so add names at the end.
+inline constexpr auto kEncoderNames = std::to_array<std::string_view>(
+    {"PCMU", "PCMA", "G722", "G723", "G729", "G729a", "GSM", "AMR", "AMR-WB", "opus", "speex"});
+
+// Returns the bit for the index of `name` in kEncoderNames, or 0.
+inline std::uint32_t get_encoder_bit(std::string_view name) {
+  const auto* entry =
+      std::ranges::find_if(kEncoderNames, [&](auto other) { return equals_ignoring_case(name, other); });
+  return entry != kEncoderNames.end() ? 1U << (entry - kEncoderNames.begin()) : 0;
 }
+
+// Whether rtpengine can transcode to the codec. Its replies may list any other codec too.
+inline bool has_encoder(const PayloadFormat& format) { return get_encoder_bit(format.name) != 0; }
 
 inline bool is_telephone_event(const PayloadFormat& format) {
   return equals_ignoring_case(format.name, kTelephoneEventName);
@@ -139,6 +151,11 @@ class PayloadFormats {
   const PayloadFormat* find_same_encoding(const PayloadFormat& other) const {
     const PayloadFormat* same_type = find_payload_type(other.payload_type);
     if (same_type != nullptr && has_same_encoding(*same_type, other)) return same_type;
+    // A gateway lists G.711 twice, for voice and for voiceband data.
+    const PayloadFormat* same_use = find_format([&other](const PayloadFormat& format) {
+      return format.is_voiceband_data == other.is_voiceband_data && has_same_encoding(format, other);
+    });
+    if (same_use != nullptr) return same_use;
     return find_format([&other](const PayloadFormat& format) { return has_same_encoding(format, other); });
   }
 

@@ -186,6 +186,8 @@ struct Response {
   std::optional<GroupId> owner_group;
   // In the response to GetCall: whether a call may get its first opaque stream.
   bool admits_opaque_streams = false;
+  // Likewise: the entries of kEncoderNames that every engine is known to lack.
+  std::uint32_t missing_encoder_mask = 0;
 };
 
 inline constexpr std::string_view kOpaqueStreamRequirement =

@@ -182,8 +182,9 @@ std::size_t hash_formats(const proto::Leg& source, const proto::Leg& destination
   for (const PayloadFormats& formats :
        {PayloadFormats(source, LegDirection::from_sbc), PayloadFormats(destination, LegDirection::to_sbc)}) {
     boost::hash_combine(hash, formats.end() - formats.begin());
-    for (const auto& [name, parameters, clock_rate, payload_type, channel_count] : formats)
-      boost::hash_combine(hash, std::tuple(name, parameters, clock_rate, payload_type, channel_count));
+    for (const auto& [name, parameters, clock_rate, payload_type, channel_count, is_voiceband_data] : formats)
+      boost::hash_combine(hash,
+                          std::tuple(name, parameters, clock_rate, payload_type, channel_count, is_voiceband_data));
   }
   return hash;
 }
