@@ -214,7 +214,7 @@ void ActiveRole::hand_over_if_due() {
   } else {
     return;
   }
-  planner_.record_attempt();
+  planner_.record_attempt(*handover);
   report_handover(handover->description);
 }
 

@@ -113,9 +113,7 @@ void Coordinator::begin_epoch(const std::optional<View>& previous_view) {
   const View& view = *state_.view;
   end_active_role();
   if (previous_view) redirect_stale_neighbors(previous_view->active);
-  if (previous_view && (view.cause == EpochCause::switchover || view.cause == EpochCause::active_unhealthy)) {
-    record_handover(state_);
-  }
+  if (previous_view) record_new_epoch(state_, previous_view->active);
   if (view.active != state_.config.self || proposer_.get_proposed_view().value_or(view) != view) {
     proposer_.abandon_ballot();
   }

@@ -167,7 +167,8 @@ RelayState Coordinator::make_relay_state(const VoterLink& destination) const {
                    .lease_duration = std::min(lease_duration, kMaxLeaseDuration),
                    .configured_voters = state_.list_configured_voters(),
                    .connected_voters = state_.list_connected_voters(),
-                   .media_voters = state_.list_media_voters()};
+                   .media_voters = state_.list_media_voters(),
+                   .tried_relays = state_.tried_relays};
   if (state_.view && state_.view->active == config.self && state_.clock_tracker.is_valid()) {
     relay.group_time = std::max(state_.clock_tracker.get_clock().to_group_time(state_.now), GroupTime(1));
   }

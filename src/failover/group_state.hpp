@@ -111,8 +111,10 @@ struct GroupState {
   TimePoint media_suspicion_deadline = TimePoint::min();
   // Of the media interface. Its loss is no noise, and the switch floods every call until the virtual MAC moves.
   bool has_carrier = true;
-  // When the latest epochs began that a switchover or a handover caused, oldest first.
+  // When the latest epochs began that a handover caused, oldest first. Planned switchovers are not among them.
   std::deque<TimePoint> handover_times;
+  // The relays that have handed over during the present fault. Each active continues the list of its predecessor.
+  std::vector<VoterId> tried_relays;
   Counters counters;
   bool is_leaving = false;
   ExitCondition exit_condition{};

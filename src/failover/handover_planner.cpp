@@ -15,13 +15,16 @@ constexpr Duration kMaxLossAge = 100ms;
 constexpr Duration kMaxMeasurementInterval = 10ms;
 
 // A voluntary handover waits this long after the previous one, and kBudgetFactor times longer for each further one in
-// kBudgetWindow. That allows four in the window; EVPN fabrics freeze a MAC at five.
+// kBudgetWindow. That allows four in the window; EVPN fabrics freeze a MAC at five. Silent calls wait only for a relay
+// that has been tried for the same fault.
 constexpr Duration kMinVoluntaryInterval = 5s;
 constexpr int kBudgetFactor = 3;
 constexpr Duration kBudgetWindow = 180s;
 constexpr std::size_t kMaxBudgetedCount = 4;
 // After a switchover that was cancelled.
 constexpr Duration kRetryInterval = 10s;
+// A fault has ended once no standby has had an advantage for this long.
+constexpr Duration kFaultEndDelay = 2s;
 
 constexpr std::string_view kLossyMedia = "lossy_media";
 
@@ -32,6 +35,16 @@ bool needs_more_engines(const GroupState& state) {
 
 bool lacks_engines_of(const GroupState& state, const RelayState& standby) {
   return needs_more_engines(state) && standby.delivery.confirmed_engine_count > state.media.responsive_engine_count;
+}
+
+// Returns whether some calls have no audio, and `standby` has confirmed a path that they need.
+bool would_end_silence(const GroupState& state, const RelayState& standby) {
+  const double path_score = compute_path_score(state.media, /*has_lossy_control=*/false);
+  return standby.delivery.confirmed_score > path_score + kScoreMargin || lacks_engines_of(state, standby);
+}
+
+bool was_tried(const GroupState& state, RelayId relay) {
+  return std::ranges::count(state.tried_relays, to_voter_id(relay)) != 0;
 }
 
 double compute_own_score(const GroupState& state) {
@@ -82,7 +95,14 @@ bool suspects_media_fault(const GroupState& state) {
          state.progress.has_engine_shortage || (has_had_engines && needs_more_engines(state));
 }
 
-void record_handover(GroupState& state) {
+void record_new_epoch(GroupState& state, Member previous_active) {
+  if (previous_active != state.config.self) {
+    const VoterLink* link = state.find_link(previous_active);
+    state.tried_relays = link != nullptr ? link->get_relay_state().tried_relays : std::vector<VoterId>{};
+  }
+  const EpochCause cause = state.view->cause;
+  const bool is_voluntary = cause == EpochCause::switchover && was_tried(state, previous_active.relay);
+  if (!is_voluntary && cause != EpochCause::active_unhealthy) return;
   state.handover_times.push_back(state.now);
   if (state.handover_times.size() > kMaxBudgetedCount) state.handover_times.pop_front();
 }
@@ -97,19 +117,22 @@ std::optional<HandoverPlanner::Handover> HandoverPlanner::plan_handover(std::spa
     return std::nullopt;
   }
   const auto get_merit = [&](const VoterLink* link) {
-    return std::pair(compute_advantage(state_, link->get_relay_state()), get_rank(*link));
+    const double advantage = compute_advantage(state_, link->get_relay_state());
+    return std::tuple(advantage > kScoreMargin && has_budget(*link), advantage, get_rank(*link));
   };
   const VoterLink& best = *std::ranges::max(standbys, {}, get_merit);
   const RelayState& standby = best.get_relay_state();
-  const double advantage = get_merit(&best).first;
+  const double advantage = compute_advantage(state_, standby);
   deficit_.add_deficit(advantage, interval);
+  if (advantage > kScoreMargin) fault_time_ = state_.now;
+  if (state_.now - fault_time_ >= kFaultEndDelay) state_.tried_relays.clear();
 
   std::optional<Handover> handover = plan_link_handover(standbys);
   if (!handover && advantage > kScoreMargin && (deficit_.is_due() || !state_.has_carrier)) {
     const bool has_engine_outage = state_.media.paths[kEnginePath].unanswered_duration >= kEngineOutageDuration &&
                                    lacks_engines_of(state_, standby);
     const bool is_voluntary = state_.health == Health::healthy && !has_engine_outage;
-    if (is_voluntary && !has_budget()) return std::nullopt;
+    if (is_voluntary && !has_budget(best)) return std::nullopt;
     const std::string_view cause = find_cause(state_, standby);
     if (cause == kLossyMedia && decay_start_time_ < state_.now - kMaxLossAge) return std::nullopt;
     handover = make_handover(best, is_voluntary, cause);
@@ -148,8 +171,19 @@ Duration HandoverPlanner::take_measured_interval() {
   return interval;
 }
 
-bool HandoverPlanner::has_budget() const {
-  if (attempt_time_ > state_.now - kRetryInterval) return false;
+void HandoverPlanner::record_attempt(const Handover& handover) {
+  attempt_times_[handover.successor.relay] = state_.now;
+  if (!was_tried(state_, state_.config.self.relay)) state_.tried_relays.push_back(state_.get_own_id());
+}
+
+bool HandoverPlanner::has_budget(const VoterLink& standby) const {
+  const RelayId relay = standby.get_member().relay;
+  const bool ends_silence = would_end_silence(state_, standby.get_relay_state());
+  const auto delays_retry = [&](const auto& attempt) {
+    return (attempt.first == relay || !ends_silence) && attempt.second > state_.now - kRetryInterval;
+  };
+  if (std::ranges::any_of(attempt_times_, delays_retry)) return false;
+  if (ends_silence && !was_tried(state_, relay)) return true;
   Duration interval{};
   for (const TimePoint time : state_.handover_times) {
     if (time > state_.now - kBudgetWindow) interval = std::max(interval * kBudgetFactor, kMinVoluntaryInterval);

@@ -80,6 +80,8 @@ struct RelayState {
   // network. Each includes this relay.
   std::vector<VoterId> connected_voters;
   std::vector<VoterId> media_voters;
+  // See GroupState::tried_relays.
+  std::vector<VoterId> tried_relays;
 };
 
 struct Heartbeat {

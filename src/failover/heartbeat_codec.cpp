@@ -73,6 +73,7 @@ void write_relay_state(const RelayState& state, proto::Heartbeat::RelayState& me
   for (const VoterId voter : state.configured_voters) message.add_configured_voters(to_underlying(voter));
   for (const VoterId voter : state.connected_voters) message.add_connected_voters(to_underlying(voter));
   for (const VoterId voter : state.media_voters) message.add_media_voters(to_underlying(voter));
+  for (const VoterId relay : state.tried_relays) message.add_tried_relays(to_underlying(relay));
   for (const Duration age : state.media_reply_ages) message.add_media_reply_ages_ns(age.count());
   for (const auto& [id, fingerprint] : state.witness_fingerprints) {
     (*message.mutable_witness_fingerprints())[to_underlying(id)] = fingerprint;
@@ -199,6 +200,7 @@ class HeartbeatReader : public ProtoReader {
     state.configured_voters = read_voter_ids("configured_voters", message.configured_voters());
     state.connected_voters = read_voter_ids("connected_voters", message.connected_voters());
     state.media_voters = read_voter_ids("media_voters", message.media_voters());
+    state.tried_relays = read_voter_ids("tried_relays", message.tried_relays());
     for (const auto& [id, fingerprint] : message.witness_fingerprints()) {
       state.witness_fingerprints[read_voter_id("witness_fingerprints", id)] = fingerprint;
     }

@@ -203,5 +203,20 @@ TEST_F(HandoverTest, StandbyThatIsTheLastVoterIsUnhealthy) {
   EXPECT_FALSE(is_healthy);
 }
 
+TEST_F(HandoverTest, PlannedSwitchoversDoNotDelayTheHandoverForAnUnreachableSbc) {
+  for (int count = 0; count < 3; ++count) {
+    cluster.get_relay(active).request_switchover();
+    ASSERT_TRUE(scheduler.wait_until([&] { return is_other_relay_serving(); }, 1s));
+    ASSERT_TRUE(wait_until_settled());
+    scheduler.advance_time(2s);
+    active = cluster.get_active_host();
+  }
+  const HostIndex border_host = environment.topology.get_border_host(0);
+  faults.cut_link({Plane::media, active, border_host}, 5s);
+  faults.cut_link({Plane::media, border_host, active}, 5s);
+  scheduler.advance_time(250ms);
+  EXPECT_TRUE(is_other_relay_serving());
+}
+
 }  // namespace
 }  // namespace pomona::simulation

@@ -26,6 +26,25 @@ class HandoverTest : public GroupTest {
     media.loss = {loss, loss};
     return media;
   }
+
+  static MediaMeasurement make_silent_media() {
+    MediaMeasurement media = kIntactMedia;
+    media.silent_leg_fraction = media.unconfirmed_leg_fraction = 0.5;
+    return media;
+  }
+
+  void switch_over_repeatedly(int count) {
+    for (int index = 0; index < count; ++index) {
+      set_media(kIntactMedia);
+      advance_time(1s);
+      ASSERT_TRUE(
+          get_coordinator(get_active_index()).start_switchover(std::nullopt, get_local_time(get_active_index())));
+      ASSERT_LT(wait_until_handover(), 1s);
+    }
+    advance_time(500ms);
+  }
+
+  int count_new_epochs() const { return to_underlying(chosen_view.epoch) - to_underlying(initial_view.epoch); }
 };
 
 TEST_F(HandoverTest, ActiveLeavesSilentEnginesOnlyOnceAStandbyHasConfirmedThem) {
@@ -104,6 +123,41 @@ TEST_F(HandoverTest, LossThatFollowsTheActiveRoleMovesItOnlyFourTimesInThreeMinu
   // A failure needs no budget.
   get_coordinator(get_active_index()).set_health(Health::no_media);
   EXPECT_LT(wait_until_handover(), 60ms);
+}
+
+TEST_F(HandoverTest, PlannedSwitchoversDoNotDelayLeavingASilentSbc) {
+  ASSERT_NO_FATAL_FAILURE(switch_over_repeatedly(4));
+  set_media(make_silent_media());
+  EXPECT_LT(wait_until_handover(), 100ms);
+}
+
+TEST_F(HandoverTest, PlannedSwitchoversDoNotDelayLeavingALossyLink) {
+  ASSERT_NO_FATAL_FAILURE(switch_over_repeatedly(4));
+  set_media(make_lossy_media(0.1));
+  EXPECT_LT(wait_until_handover(), 500ms);
+}
+
+TEST_F(HandoverTest, EachNewSilenceMovesTheRoleAtOnce) {
+  for (int count = 0; count < 8; ++count) {
+    set_media(make_silent_media());
+    ASSERT_LT(wait_until_handover(), 100ms) << "count=" << count;
+    set_media(kIntactMedia);
+    advance_time(3s);
+  }
+}
+
+TEST_F(HandoverTest, SilenceThatFollowsTheActiveRoleTriesEachRelayOnceAndThenUsesTheBudget) {
+  is_appending = false;
+  std::set<int> active_indexes;
+  for (int count = 0; count < 1800; ++count) {
+    active_indexes.insert(get_active_index());
+    set_media(make_silent_media());
+    advance_time(100ms);
+    if (count != 20) continue;
+    EXPECT_EQ(std::ssize(active_indexes), size.relay_count);
+    EXPECT_EQ(count_new_epochs(), size.relay_count - 1);
+  }
+  EXPECT_EQ(count_new_epochs(), 4);
 }
 
 }  // namespace
