@@ -109,15 +109,20 @@ void CallSession::disconnect_leg(proto::Leg& leg) {
 ForwardedMedia CallSession::forward_media(const SdpEvent& sdp, proto::Media media) {
   const DialogMatch sender = sdp.event.sender;
   if (!sdp.options.label.empty()) sender.get_from_party().set_label(sdp.options.label);
-  const sdp::OriginChanges origin =
-      update_session_version(*sender.get_from_party().mutable_forwarded_version(), sdp.description, media, sdp.options);
+  proto::ForwardedVersion& version = *sender.get_from_party().mutable_forwarded_version();
+  set_origin_options(version, sdp.options, sdp.event.is_in_dialog);
+  const sdp::OriginChanges origin = update_session_version(version, sdp.description, media);
   return {std::move(media), 1 - sender.from_index, origin};
 }
 
 ForwardedMedia CallSession::repeat_media(const SdpEvent& sdp, proto::Media media) {
   const DialogMatch sender = sdp.event.sender;
-  const sdp::OriginChanges origin =
-      repeat_session_version(sender.get_from_party().forwarded_version(), sdp.description, media, sdp.options);
+  proto::Party& party = sender.get_from_party();
+  proto::ForwardedVersion version = party.forwarded_version();
+  set_origin_options(version, sdp.options, sdp.event.is_in_dialog);
+  const sdp::OriginChanges origin = repeat_session_version(version, sdp.description, media);
+  if (version.repeated_version() != 0)
+    party.mutable_forwarded_version()->set_repeated_version(version.repeated_version());
   return {std::move(media), 1 - sender.from_index, origin};
 }
 
@@ -142,6 +147,12 @@ Result<CommandResult> CallSession::apply_command(const Command& command, sdp::De
   Result<SipEvent> event = (command.has_sip_keys() ? read_sip_event : infer_sip_event)(
       {state_, call_.is_ringing(), age_}, command, description);
   if (!event) return tl::make_unexpected(event.error());
+  // A PRACK has answered the offer, so a later 1xx has only repeated it, and no ACK will answer the 2xx.
+  if (event->request.phase() == proto::Request::LATE_OFFERED && event->request.prack_cseq() != 0 &&
+      event->message == SipMessage::success && is_answered(*event->sender.dialog)) {
+    event->request.set_phase(proto::Request::LATE_ANSWERED);
+    event->is_new = true;
+  }
   const proto::Request::Phase phase = event->request.phase();
   const auto [action, next_phase] = get_transition(phase, event->message);
   if (const Result<> result = check_lost_answer(command, *event, action); !result)
@@ -251,7 +262,10 @@ void CallSession::apply_options(const Options& options) {
 }
 
 Result<proto::Call> CallSession::build_call(bool is_tentative) && {
-  if (dialogs_.has_dialog(is_answered)) call_.clear_may_need_conversion();
+  if (dialogs_.has_dialog(is_answered)) {
+    call_.clear_may_need_conversion();
+    call_.clear_possible_conversion();
+  }
   for (int index = 0; index < get_leg_count(call_); ++index)
     get_mutable_leg(call_, index).set_shares_endpoint(state_.shares_endpoints());
   const proto::Dialog& dialog = *get_connected_dialog();

@@ -39,6 +39,7 @@ class CallSession {
   const proto::Dialog* get_connected_dialog() const;
   const proto::Call& get_call() const { return call_; }
   proto::Call& get_mutable_call() { return call_; }
+  proto::SignalingState& get_mutable_state() { return state_; }
   // The call with the endpoint of the re-offer that has just been applied, if there is one.
   const std::optional<proto::Call>& get_offered_call() const { return offered_call_; }
   control::EndpointClaims get_endpoint_claims() const { return claims_; }

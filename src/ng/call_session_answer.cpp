@@ -1,5 +1,6 @@
 // The part of CallSession that applies answers.
 #include "ng/call_session.hpp"
+#include "ng/dialog_options.hpp"
 #include "ng/endpoint_claims.hpp"
 #include "ng/offer_transaction.hpp"
 #include "ng/opaque_legs.hpp"
@@ -16,6 +17,18 @@ Result<Agreement> negotiate_with_legs(DialogMatch sender, sdp::Description& answ
   return select_repeated_streams(answer, legs, restrictions).and_then([&] {
     return negotiate_repeated_answer({legs[1 - sender.from_index], legs[sender.from_index]}, answer.audio, options);
   });
+}
+
+bool receives_codec(const proto::Leg& leg, const proto::Codec& codec) {
+  const PayloadFormats formats(leg, LegDirection::to_sbc);
+  const PayloadFormat* format = formats.find_payload_type(codec.payload_type());
+  return format != nullptr && has_same_encoding(*format, codec);
+}
+
+Agreement negotiate_with_offer(const SipEvent& event, const proto::Media& answer, const Options& options) {
+  const proto::Offer& offer = event.request.offer();
+  if (!event.is_in_dialog) return negotiate_answer(offer, answer, options);
+  return negotiate_answer(offer, answer, inherit_answer_options(options, offer, event.sender.get_from_party()));
 }
 
 }  // namespace
@@ -49,7 +62,8 @@ Result<ForwardedMedia> CallSession::apply_answer(const SdpEvent& sdp) {
   } else if (sdp::is_disabled(offer.media())) {
     return make_error("sdp: port {} answers an offer with port 0", answer.endpoint().port());
   } else {
-    agreement = negotiate_answer(offer, answer, sdp.options);
+    agreement = negotiate_with_offer(event, answer, sdp.options);
+    record_exchange(offer, sdp.options, event.is_in_dialog, event.sender.get_to_party(), event.sender.get_from_party());
     while (dialog->legs_size() < call_.legs_size()) dialog->add_legs();
     replace_leg(*dialog->mutable_legs(1 - answerer_index), std::move(agreement.offerer_leg), offer.media());
     replace_leg(*dialog->mutable_legs(answerer_index), std::move(agreement.answerer_leg), answer);
@@ -84,8 +98,9 @@ Result<ForwardedMedia> CallSession::revise_answer(const SdpEvent& sdp) {
       event.is_new && stream != nullptr && !leg.has_opaque())
     return make_error("sdp: {} cannot replace plain audio without a new offer", sdp::get_stream_name(stream->opaque()));
   const bool moves_audio =
-      !sdp::is_disabled(answer) && (to_endpoint(leg.remote()) != to_endpoint(agreement->answerer_leg.remote()) ||
-                                    leg.direction() != agreement->answerer_leg.direction());
+      !sdp::is_disabled(answer) &&
+      (to_endpoint(leg.remote()) != to_endpoint(agreement->answerer_leg.remote()) ||
+       leg.direction() != agreement->answerer_leg.direction() || !receives_codec(agreement->answerer_leg, leg.codec()));
   if (moves_audio) replace_leg(leg, std::move(agreement->answerer_leg), answer);
   const bool moves_leg =
       revise_answered_legs(legs, sdp.description.opaque_streams, event.sender.from_index) || moves_audio;
@@ -107,7 +122,7 @@ Result<ForwardedMedia> CallSession::repeat_answer(const SdpEvent& sdp) {
                              (!sdp::is_disabled(offer.media()) || !offer.opaque_media().empty());
   const auto negotiate_audio = [&] {
     const proto::Media& answer = sdp.description.audio;
-    return sdp::is_disabled(answer) ? Agreement{} : negotiate_answer(offer, answer, sdp.options);
+    return sdp::is_disabled(answer) ? Agreement{} : negotiate_with_offer(sdp.event, answer, sdp.options);
   };
   const Result<Agreement> agreement =
       answers_offer ? select_answered_streams(sdp.description, offer).map(negotiate_audio)

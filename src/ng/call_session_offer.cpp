@@ -2,6 +2,7 @@
 #include "api/call_validation.hpp"
 #include "common/call_legs.hpp"
 #include "ng/call_session.hpp"
+#include "ng/dialog_options.hpp"
 #include "ng/opaque_legs.hpp"
 
 namespace pomona::ng {
@@ -19,15 +20,25 @@ std::optional<CurrentLegs> find_current_legs(const SipEvent& event) {
 Result<NegotiatedOffer> CallSession::negotiate_streams(const SdpEvent& sdp) {
   sdp::Description& description = sdp.description;
   const proto::Dialog& dialog = sdp.event.is_in_dialog ? *sdp.event.sender.dialog : proto::Dialog::default_instance();
-  Result<NegotiatedOffer> negotiated =
-      select_offered_streams(description, dialog.legs(), sdp.restrictions).and_then([&] {
-        return negotiate_offer(description.audio, sdp.options, find_current_legs(sdp.event));
-      });
+  if (const Result<> result = select_offered_streams(description, dialog.legs(), sdp.restrictions); !result)
+    return tl::make_unexpected(result.error());
+  const std::optional<CurrentLegs> legs = find_current_legs(sdp.event);
+  const DialogMatch sender = sdp.event.sender;
+  Options options = sdp.options;
+  if (legs)
+    options = inherit_offer_options(options, description.audio, sender.get_from_party(), sender.get_to_party(), *legs);
+  Result<NegotiatedOffer> negotiated = negotiate_offer(description.audio, options, legs);
+  // Inherited options refuse no offer.
+  if (!negotiated && legs) {
+    options.codecs = sdp.options.codecs;
+    negotiated = negotiate_offer(description.audio, options, legs);
+  }
   if (!negotiated) return negotiated;
   proto::Offer& offer = negotiated->offer;
+  store_options(sdp.options, offer);
   *offer.mutable_opaque_media() = description.opaque_streams;
-  description.keeps_audio_keys = sdp.restrictions.audio.empty() && sdp.restrictions.srtp.empty() &&
-                                 !sdp::is_disabled(description.audio) &&
+  description.keeps_audio_keys = sdp.restrictions.audio.empty() && sdp.restrictions.srtp.empty() && !options.is_avpf &&
+                                 !options.removes_keys && !sdp::is_disabled(description.audio) &&
                                  sdp::has_keys(description, description.audio.line_index()) && is_end_to_end(offer);
   offer.set_forwards_keys(description.keeps_audio_keys);
   return negotiated;
@@ -58,7 +69,10 @@ Result<ForwardedMedia> CallSession::record_offer(const SdpEvent& sdp) {
     for (int index = 0; !has_stream && index < call_.legs_size(); ++index)
       call_.mutable_legs(index)->mutable_opaque()->set_media_type("none");
     assign_offered_legs(call_);
-    if (may_need_conversion(offer)) call_.set_may_need_conversion(true);
+    if (may_need_conversion(offer)) {
+      call_.set_may_need_conversion(true);
+      add_possible_conversion(offer, *call_.mutable_possible_conversion());
+    }
     const bool is_losing_fork = has_accepted_dialog() && !event.is_final;
     for (int index = sender_index; (!offer.is_new() || is_losing_fork) && index < get_leg_count(call_); index += 2)
       claims_[index] = control::EndpointClaim::wait;

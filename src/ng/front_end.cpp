@@ -39,9 +39,11 @@ void FrontEnd::receive_datagram(dataplane::ControlDatagram datagram, WallTime no
   }
   // The reply to the original also answers its retransmission.
   if (is_in_progress(*command, fingerprint)) return;
-  const bool is_ordinary_offer = command->is_initial_offer() && !command->options.is_emergency;
+  const bool is_new_offer =
+      command->is_initial_offer() && (pending_count_ < kMaxPendingCount || !accepted_offers_.contains(fingerprint));
+  const bool is_ordinary_offer = is_new_offer && !command->options.is_emergency;
   if (pending_count_ >= (is_ordinary_offer ? kMaxPendingCount : kMaxPendingCountWithReserve)) {
-    if (!command->is_initial_offer()) return count_dropped_datagram();
+    if (!is_new_offer) return count_dropped_datagram();
     const control::Response refusal = make_overload_refusal();
     record_refusal(fingerprint, refusal.message);
     return send_reply(std::move(datagram), make_refusal_reply(*command, refusal));
@@ -62,11 +64,16 @@ control::Response FrontEnd::make_overload_refusal() const {
 }
 
 void FrontEnd::record_refusal(control::Fingerprint fingerprint, const std::string& cause) {
-  constexpr std::size_t kMaxRefusalCount = 65536;
   if (refusal_causes_.emplace(fingerprint, cause).second) refusal_order_.push_back(fingerprint);
-  if (refusal_order_.size() <= kMaxRefusalCount) return;
+  if (refusal_order_.size() <= kMaxRememberedCount) return;
   refusal_causes_.erase(refusal_order_.front());
   refusal_order_.pop_front();
+}
+
+void FrontEnd::record_acceptance(control::Fingerprint fingerprint) {
+  if (!accepted_offers_.insert(fingerprint).second) return;
+  if (accepted_order_.full()) accepted_offers_.erase(accepted_order_.front());
+  accepted_order_.push_back(fingerprint);
 }
 
 void FrontEnd::enqueue_command(dataplane::ControlDatagram request, Command&& command, control::Fingerprint fingerprint,
@@ -96,6 +103,9 @@ void FrontEnd::execute_step(CallQueues::value_type& entry, Transaction::Step ste
   }
   std::list<PendingCommand>& queue = entry.second;
   if (const auto* reply = std::get_if<Reply>(&step)) {
+    const Transaction& transaction = queue.front().transaction;
+    if (transaction.is_initial_offer() && reply->get_object().contains("sdp"))
+      record_acceptance(transaction.get_fingerprint());
     send_reply(std::move(queue.front().request), *reply);
   } else {
     complete_request(std::move(queue.front().request), "");

@@ -3,7 +3,9 @@
 #include <absl/container/node_hash_map.h>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <atomic>
+#include <boost/circular_buffer.hpp>
 #include <deque>
 #include <list>
 
@@ -16,7 +18,8 @@ namespace pomona::ng {
 
 inline constexpr std::size_t kMaxRequestSize = 32768;
 // Limits on the commands in progress. Beyond the first, an ordinary first offer is refused once a read has shown that
-// it is no retransmission. Beyond the second, it is refused without that read. Beyond the third, so is an emergency
+// it is no retransmission. Beyond the second, it is refused without that read, unless this object has answered it
+// before. Beyond the third, so is an emergency
 // offer, and other commands are dropped.
 inline constexpr std::size_t kMaxPendingCountForSetup = 2048;
 inline constexpr std::size_t kMaxPendingCount = 3072;
@@ -37,6 +40,9 @@ class FrontEnd {
   void count_dropped_datagram() { ++dropped_count_; }
 
  private:
+  // Of refusals, and of accepted offers.
+  static constexpr std::size_t kMaxRememberedCount = 65536;
+
   struct PendingCommand {
     PendingCommand(dataplane::ControlDatagram datagram, Command&& command, control::Fingerprint fingerprint,
                    WallTime now)
@@ -51,6 +57,7 @@ class FrontEnd {
 
   control::Fingerprint compute_fingerprint(const dataplane::ControlDatagram& datagram) const;
   void record_refusal(control::Fingerprint fingerprint, const std::string& cause);
+  void record_acceptance(control::Fingerprint fingerprint);
   bool is_in_progress(const Command& command, control::Fingerprint fingerprint) const;
   control::Response make_overload_refusal() const;
   void enqueue_command(dataplane::ControlDatagram request, Command&& command, control::Fingerprint fingerprint,
@@ -68,6 +75,9 @@ class FrontEnd {
   // An overloaded relay cannot commit a refusal, but a delayed copy of the command must have no effect either.
   absl::flat_hash_map<control::Fingerprint, std::string> refusal_causes_;
   std::deque<control::Fingerprint> refusal_order_;
+  // The fingerprints of the latest first offers that have succeeded.
+  boost::circular_buffer<control::Fingerprint> accepted_order_{kMaxRememberedCount};
+  absl::flat_hash_set<control::Fingerprint> accepted_offers_;
   std::size_t pending_count_ = 0;
   std::atomic<std::uint64_t> request_count_ = 0;
   std::atomic<std::uint64_t> error_count_ = 0;

@@ -92,9 +92,10 @@ std::uint64_t compute_position(const proto::Playback& playback, Duration age) {
 
 }  // namespace
 
-Result<Reply> apply_media_command(const Command& command, const proto::Dialog& dialog,
-                                  const control::CallRecord& record, proto::Call& call) {
-  const Result<std::optional<int>> party_index = select_party(command, dialog, call);
+Result<Reply> apply_media_command(const Command& command, control::Fingerprint fingerprint,
+                                  const control::CallRecord& record, CallSession& session) {
+  proto::Call& call = session.get_mutable_call();
+  const Result<std::optional<int>> party_index = select_party(command, *session.get_connected_dialog(), call);
   if (!party_index) return tl::make_unexpected(party_index.error());
   Reply reply = make_reply("ok");
   if (changes_block(command.type)) {
@@ -120,8 +121,13 @@ Result<Reply> apply_media_command(const Command& command, const proto::Dialog& d
   }
   normalize_controls(call);
   if (command.type == Type::stop_media) {
-    reply.get_object()["last-frame-pos"] = stop_position.value_or(0);
-    if (!stop_position) reply.get_object()["warning"] = "Not currently playing media";
+    proto::SignalingState& state = session.get_mutable_state();
+    if (state.stop_fingerprint() != to_underlying(fingerprint)) {
+      state.set_stop_fingerprint(to_underlying(fingerprint));
+      stop_position ? state.set_stop_position(*stop_position) : state.clear_stop_position();
+    }
+    reply.get_object()["last-frame-pos"] = state.stop_position();
+    if (!state.has_stop_position()) reply.get_object()["warning"] = "Not currently playing media";
   }
   return reply;
 }

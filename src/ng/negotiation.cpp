@@ -21,8 +21,12 @@ proto::Direction get_answered_direction(const proto::Media& offer, const proto::
   return receives ? proto::RECVONLY : proto::INACTIVE;
 }
 
+std::uint32_t limit_ptime(std::uint32_t ptime_ms, const proto::Media& receiver) {
+  return receiver.max_ptime_ms() != 0 ? std::min(ptime_ms, receiver.max_ptime_ms()) : ptime_ms;
+}
+
 std::uint32_t get_ptime_ms(const proto::Media& media) {
-  return media.ptime_ms() != 0 ? media.ptime_ms() : sdp::kDefaultPtimeMs;
+  return limit_ptime(media.ptime_ms() != 0 ? media.ptime_ms() : sdp::kDefaultPtimeMs, media);
 }
 
 // False also for the signaling, fax and repair formats that gateways list beside their codecs. An engine forwards those
@@ -97,19 +101,32 @@ LegFormats select_answerer_formats(const PayloadFormats& forwarded, const Payloa
   return formats;
 }
 
+// Returns whether an engine may be able to transcode `format`, with its clock rate, channels and payload layout.
+bool is_convertible(const PayloadFormat& format, const proto::Offer& offer) {
+  if ((get_encoder_bit(format.name) & ~offer.missing_encoder_mask()) == 0) return false;
+  if (has_name(format, {"opus", "speex"})) return true;
+  const auto is_unset = [&](std::string_view key) { return get_format_parameter(format, key, "0") == "0"; };
+  return format.channel_count <= 1 && format.clock_rate == (has_name(format, {"AMR-WB"}) ? 16000U : 8000U) &&
+         std::ranges::all_of(std::array{"crc", "robust-sorting", "interleaving"}, is_unset);
+}
+
+// Returns the offerer's codec for the case that the engine has to transcode.
+const PayloadFormat& select_transcoded_codec(const proto::Offer& offer, const PayloadFormats& offered) {
+  if (offer.has_accepted_payload_type()) return *offered.find_payload_type(offer.accepted_payload_type());
+  // Transcoding is most likely to succeed for a well-known codec. The AMR encoders are optional in rtpengine.
+  return *std::ranges::min_element(offered, {}, [&](const PayloadFormat& format) {
+    return std::tuple(!is_voice_codec(format), !is_convertible(format, offer), !has_encoder(format),
+                      has_name(format, {"AMR", "AMR-WB"}), sdp::find_codec(format.name) == nullptr);
+  });
+}
+
 // Returns the offerer's codec if the engine has to transcode it, given the formats that the sides have in `common`.
 const PayloadFormat* find_transcoded_codec(const proto::Offer& offer, const PayloadFormats& offered,
                                            const PayloadFormats& common) {
-  if (offer.has_accepted_payload_type()) {
-    const std::uint8_t payload_type = offer.accepted_payload_type();
-    return common.find_payload_type(payload_type) == nullptr ? offered.find_payload_type(payload_type) : nullptr;
-  }
-  if (common.find_format(is_audio_codec) != nullptr) return nullptr;
-  // Transcoding is most likely to succeed for a well-known codec. The AMR encoders are optional in rtpengine.
-  return &*std::ranges::min_element(offered, {}, [](const PayloadFormat& format) {
-    return std::tuple(!is_voice_codec(format), !has_encoder(format), has_name(format, {"AMR", "AMR-WB"}),
-                      sdp::find_codec(format.name) == nullptr);
-  });
+  const bool is_served = offer.has_accepted_payload_type()
+                             ? common.find_payload_type(offer.accepted_payload_type()) != nullptr
+                             : common.find_format(is_audio_codec) != nullptr;
+  return is_served ? nullptr : &select_transcoded_codec(offer, offered);
 }
 
 LegFormats select_offerer_formats(const proto::Offer& offer, const PayloadFormats& forwarded,
@@ -128,12 +145,30 @@ LegFormats select_offerer_formats(const proto::Offer& offer, const PayloadFormat
   const PayloadFormat* transcoded = find_transcoded_codec(offer, offered, formats.received);
   if (transcoded != nullptr) (formats = {}).accept_offered(*transcoded, *transcoded);
 
-  // The engine converts events between clock rates, so the offerer gets those that suit its codecs.
+  // The answerer may also send a codec that the relay has added, and no engine can convert that to a common one.
+  const auto can_convert = [&](const PayloadFormat& format) { return is_convertible(format, offer); };
+  const auto is_added = [&](const PayloadFormat& format) {
+    const PayloadFormat* accepted = find_accepted_format(forwarded, format);
+    return accepted != nullptr && can_convert(format) && offered.find_same_encoding(*accepted) == nullptr;
+  };
+  if (const PayloadFormat* added = answered.find_format(is_added);
+      transcoded == nullptr && added != nullptr && formats.received.find_format(can_convert) == nullptr) {
+    const PayloadFormat* codec = offered.find_format(can_convert);
+    formats = {};
+    for (const PayloadFormat& format : answered) {
+      if (&format == added && codec != nullptr) formats.accept_offered(*codec, *codec);
+      if (is_voice_codec(format)) accept_common_format(format);
+    }
+  }
+
+  // The engine converts events between clock rates, so the offerer of a transcoded call gets those that suit its codec.
   for (const PayloadFormat& codec : PayloadFormats(formats.received)) {
-    const PayloadFormat* offered_events = offered.find_telephone_event(codec.clock_rate);
     const PayloadFormat* answered_events = answered.find_telephone_event(codec.clock_rate);
-    if (offered_events != nullptr && answered_events != nullptr)
-      formats.accept_offered(*offered_events, *answered_events);
+    if (answered_events == nullptr) continue;
+    const PayloadFormat* offered_events = offered.find_same_encoding(*answered_events);
+    if (offered_events == nullptr || answered.find_same_encoding(codec) == nullptr || transcoded != nullptr)
+      offered_events = offered.find_telephone_event(codec.clock_rate);
+    if (offered_events != nullptr) formats.accept_offered(*offered_events, *answered_events);
   }
   for (const PayloadFormat& format : answered) {
     // A transcoder forwards comfort noise, but does not change its clock rate.
@@ -186,8 +221,11 @@ proto::Leg make_leg(const proto::Media& media, const LegFormats& formats, bool r
 }
 
 // A ptime from the proxy's options applies in both directions. If it is 0, the SBC gets the a=ptime of `other_side`.
-void apply_ptime(proto::Leg& leg, std::uint32_t option_ptime_ms, const proto::Media& other_side) {
-  option_ptime_ms != 0 ? leg.set_ptime_ms(option_ptime_ms) : leg.set_sent_ptime_ms(get_ptime_ms(other_side));
+void apply_ptime(proto::Leg& leg, std::uint32_t option_ptime_ms, const proto::Media& own_side,
+                 const proto::Media& other_side) {
+  if (option_ptime_ms == 0) return leg.set_sent_ptime_ms(get_ptime_ms(other_side));
+  leg.set_ptime_ms(limit_ptime(option_ptime_ms, own_side));
+  if (leg.ptime_ms() != option_ptime_ms) leg.set_sent_ptime_ms(option_ptime_ms);
 }
 
 }  // namespace
@@ -207,6 +245,10 @@ Result<NegotiatedOffer> negotiate_offer(const proto::Media& media, const Options
   }
   Result<Codecs> codecs = select_forwarded_codecs(received.codecs(), options.codecs, legs);
   if (!codecs) return tl::make_unexpected(codecs.error());
+  const auto is_missing = [&](const proto::Codec& codec) {
+    return (get_encoder_bit(codec.name()) & options.missing_encoder_mask) != 0;
+  };
+  if (std::ranges::any_of(received.codecs(), is_missing)) offer.set_missing_encoder_mask(options.missing_encoder_mask);
   select_accepted_formats(offer, options.codecs);
   remove_unconvertible_codecs(offer, *codecs);
   if (!std::ranges::equal(PayloadFormats(*codecs), PayloadFormats(received.codecs()))) {
@@ -216,7 +258,8 @@ Result<NegotiatedOffer> negotiate_offer(const proto::Media& media, const Options
 
   forwarded.set_ptime_ms(options.ptime_ms.value_or(0));
   offer.set_answerer_ptime_ms(forwarded.ptime_ms());
-  offer.set_offerer_ptime_ms(options.reverse_ptime_ms.value_or(options.ptime_ms ? get_ptime_ms(received) : 0));
+  offer.set_offerer_ptime_ms(
+      limit_ptime(options.reverse_ptime_ms.value_or(options.ptime_ms ? get_ptime_ms(received) : 0), received));
 
   const RtcpMuxOptions& mux = options.rtcp_mux;
   if (mux.rejects) received.set_rtcp_mux(false);
@@ -237,6 +280,25 @@ bool may_need_conversion(const proto::Offer& offer) {
   const auto is_added = [&](const proto::Codec& codec) { return offered.find_same_encoding(codec) == nullptr; };
   return std::ranges::any_of(offer.forwarded_codecs(), is_added) || offer.has_accepted_payload_type() ||
          !offer.accepted_auxiliary_types().empty() || offer.offerer_ptime_ms() != 0 || offer.answerer_ptime_ms() != 0;
+}
+
+void add_possible_conversion(const proto::Offer& offer, proto::Conversion& conversion) {
+  const auto copy_name = [](const PayloadFormat& format, proto::Codec& codec) {
+    codec.set_name(std::string(format.name));
+    codec.set_clock_rate(format.clock_rate);
+  };
+  const PayloadFormats offered(offer.media().codecs());
+  const PayloadFormat& transcoded = select_transcoded_codec(offer, offered);
+  for (const proto::Codec& codec : get_forwarded_codecs(offer)) {
+    const bool is_transcoded = offer.has_accepted_payload_type() ? !has_same_encoding(codec, transcoded)
+                                                                 : offered.find_same_encoding(codec) == nullptr;
+    if (!is_transcoded || !is_convertible(codec, offer) ||
+        std::ranges::any_of(conversion.answerer_codecs(), std::bind_front(is_same_codec, PayloadFormat(codec)))) {
+      continue;
+    }
+    copy_name(transcoded, *conversion.mutable_offerer_codec());
+    copy_name(codec, *conversion.add_answerer_codecs());
+  }
 }
 
 bool is_end_to_end(const proto::Offer& offer) {
@@ -276,8 +338,8 @@ Agreement negotiate_answer(const proto::Offer& offer, const proto::Media& answer
   agreement.offerer_leg = make_leg(offer.media(), offerer_formats, forwarded.rtcp_mux());
   agreement.answerer_leg =
       make_leg(answer, select_answerer_formats(forwarded_formats, answered_formats), answerer_multiplexes);
-  apply_ptime(agreement.offerer_leg, offer.offerer_ptime_ms(), answer);
-  apply_ptime(agreement.answerer_leg, offer.answerer_ptime_ms(), offer.media());
+  apply_ptime(agreement.offerer_leg, offer.offerer_ptime_ms(), offer.media(), answer);
+  apply_ptime(agreement.answerer_leg, offer.answerer_ptime_ms(), answer, offer.media());
   return agreement;
 }
 
@@ -291,6 +353,7 @@ Result<Agreement> negotiate_repeated_answer(const CurrentLegs& legs, const proto
   if (std::ranges::none_of(offered.codecs(), is_voice_codec))
     return make_error("sdp: the other party's leg has no voice codec in sent_codecs");
   offered.set_rtcp_mux(legs.offerer.rtcp_mux());
+  offered.set_ptime_ms(legs.answerer.sent_ptime_ms());
   // Any address but 0.0.0.0, which would restrict the direction.
   offered.mutable_endpoint()->set_address(1);
   offered.set_is_avpf(answer.is_avpf());

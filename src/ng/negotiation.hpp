@@ -21,6 +21,9 @@ const sdp::Codecs& get_forwarded_codecs(const proto::Offer& offer);
 // Returns whether the options of `offer` let its answer choose formats or a ptime that only an engine can bridge.
 bool may_need_conversion(const proto::Offer& offer);
 
+// Adds the transcodings that an answer can cause to `conversion`. `offer` must not be disabled.
+void add_possible_conversion(const proto::Offer& offer, proto::Conversion& conversion);
+
 // Returns whether any answer to the forwarded form of `offer` is also one to the original.
 bool is_end_to_end(const proto::Offer& offer);
 

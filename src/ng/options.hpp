@@ -1,6 +1,7 @@
 // The options of an ng request. Each is honored, refused, known to leave media unchanged, or named in a warning.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,6 +35,16 @@ struct RtcpMuxOptions {
   bool accepts = false;
   bool demultiplexes = false;
   bool rejects = false;
+};
+
+// The options of one group are inherited, or replaced, together. Stored calls have these values.
+enum OptionGroup : std::uint8_t {
+  kCodecGroup,
+  kPtimeGroup,
+  kRtcpMuxGroup,
+  kProfileGroup,
+  kKeyGroup,
+  kOptionGroupCount
 };
 
 struct Options {
@@ -86,6 +97,10 @@ struct Options {
   std::optional<std::string> refusal;
   std::vector<std::string> ignored_flags;
   std::size_t flag_count = 0;
+  // The flags of each group as add_flag has got them, each followed by a line feed.
+  std::array<std::string, kOptionGroupCount> group_flags;
+  // No option of the request: see control::Response.
+  std::uint32_t missing_encoder_mask = 0;
 };
 
 // Clients write multi-word names with spaces, hyphens or underscores, and in either case. Keeps the length of `text`.

@@ -25,36 +25,49 @@ std::uint64_t parse_version(const sdp::Origin& origin) {
 }  // namespace
 
 sdp::OriginChanges update_session_version(proto::ForwardedVersion& last, const sdp::Description& description,
-                                          const proto::Media& media, const Options& options) {
-  sdp::OriginChanges changes{.replaces_address = options.replaces_origin};
+                                          const proto::Media& media) {
+  sdp::OriginChanges changes{.replaces_address = last.replaces_origin()};
   last.set_received_hash(hash_description(description));
   const std::optional<sdp::Origin> origin = find_origin(description);
   if (!origin) return changes;
-  const std::uint64_t origin_hash = hash_origin(options.replaces_origin ? sdp::Origin{origin->session} : *origin);
+  const std::uint64_t origin_hash = hash_origin(last.replaces_origin() ? sdp::Origin{origin->session} : *origin);
   // The endpoint of a pair of legs never changes, so its index stands for it.
   constexpr sdp::LocalEndpoints kEndpoints{{{{}, 0}, {{}, 1}, {{}, 2}, {{}, 3}}};
   const std::uint64_t content_hash =
-      hash_text(sdp::rewrite_description(description, media, kEndpoints, {options.replaces_origin, 0}));
+      hash_text(sdp::rewrite_description(description, media, kEndpoints, {last.replaces_origin(), 0}));
   const std::uint64_t own_version = parse_version(*origin);
   std::uint64_t version = own_version;
   if (origin_hash == last.origin_hash()) {
     version = last.version() + (content_hash == last.content_hash() ? 0 : 1);
-    if (!options.replaces_version) version = std::max(version, own_version + last.offset());
+    if (last.repeated_version() != 0) version = last.repeated_version() + 1;
+    if (!last.replaces_version()) version = std::max(version, own_version + last.offset());
   }
   last.set_received_origin_hash(hash_origin(*origin));
   last.set_received_version(own_version);
   last.set_origin_hash(origin_hash);
   last.set_content_hash(content_hash);
   last.set_version(version);
+  last.clear_repeated_version();
   last.set_offset(version - std::min(version, own_version));
   if (version != own_version) changes.version = version;
   return changes;
 }
 
-sdp::OriginChanges repeat_session_version(proto::ForwardedVersion last, const sdp::Description& description,
-                                          const proto::Media& media, const Options& options) {
-  if (last.received_hash() != hash_description(description)) last.Clear();
-  return update_session_version(last, description, media, options);
+sdp::OriginChanges repeat_session_version(proto::ForwardedVersion& last, const sdp::Description& description,
+                                          const proto::Media& media) {
+  proto::ForwardedVersion next = last;
+  next.clear_repeated_version();
+  const bool is_latest = last.received_hash() == hash_description(description);
+  if (!is_latest) next.clear_origin_hash();
+  const sdp::OriginChanges changes = update_session_version(next, description, media);
+  if (next.origin_hash() == last.origin_hash() && next.version() > last.version())
+    last.set_repeated_version(std::max(last.repeated_version(), next.version()));
+  return changes;
+}
+
+void set_origin_options(proto::ForwardedVersion& last, const Options& options, bool is_in_dialog) {
+  last.set_replaces_origin(options.replaces_origin || (is_in_dialog && last.replaces_origin()));
+  last.set_replaces_version(options.replaces_version || (is_in_dialog && last.replaces_version()));
 }
 
 std::uint64_t hash_description(const sdp::Description& description) { return hash_text(description.text); }

@@ -69,6 +69,7 @@ Transaction::Step Transaction::compute_next_step(const control::Response& respon
   if (is_new_call && is_refusal(response.outcome)) return make_refusal_reply(command_, response);
   if (phase_ != Phase::reading) return handle_write(response);
   admits_opaque_streams_ = response.admits_opaque_streams;
+  command_.options.missing_encoder_mask = response.missing_encoder_mask;
   if (response.outcome == Outcome::not_found || response.outcome == Outcome::deleted) return handle_read(nullptr);
   if (response.outcome != Outcome::ok) return make_error_reply(response.message);
   if (update_refusal_) return make_error_reply(*update_refusal_);
@@ -166,8 +167,7 @@ Transaction::Step Transaction::execute_report(CallSession&& session, const contr
 }
 
 Transaction::Step Transaction::execute_media_command(CallSession&& session, const control::CallRecord& record) {
-  Result<Reply> reply =
-      apply_media_command(command_, *session.get_connected_dialog(), record, session.get_mutable_call());
+  Result<Reply> reply = apply_media_command(command_, fingerprint_, record, session);
   if (!reply) return make_error_reply(reply.error());
   reply_ = std::move(*reply);
   return write_call(std::move(session), &record);

@@ -26,6 +26,7 @@ class Transaction {
   }
   control::Fingerprint get_fingerprint() const { return fingerprint_; }
 
+  bool is_initial_offer() const { return command_.is_initial_offer(); }
   Step get_first_step() const;
   // `response` answers the request of the previous step.
   Step handle_response(const control::Response& response);

@@ -157,6 +157,21 @@ Result<> read_rtcp(const Line& line, proto::Media& media) {
   return {};
 }
 
+void read_gpmd(const Line& line, proto::Media& media) {
+  std::string_view text = line.value;
+  proto::Codec* codec = find_format(media, parse_integer<std::uint8_t>(take_word(text)));
+  if (codec == nullptr) return;
+  PayloadFormat format = *codec;
+  format.format_parameters = text;
+  codec->set_is_voiceband_data(equals_ignoring_case(get_format_parameter(format, "vbd", ""), "yes"));
+}
+
+// A packet time is only a preference, so an unusable value is ignored.
+std::optional<std::uint32_t> parse_ptime(std::string_view text) {
+  const auto ptime_ms = parse_integer<std::uint32_t>(take_field(text, '.'));
+  return ptime_ms >= kMinPtimeMs && ptime_ms <= kMaxPtimeMs ? ptime_ms : std::nullopt;
+}
+
 Result<> read_attribute(const Line& line, proto::Media& media) {
   if (equals_ignoring_case(line.attribute, "rtpmap")) return read_rtpmap(line, media);
   if (equals_ignoring_case(line.attribute, "fmtp")) return read_fmtp(line, media);
@@ -167,12 +182,11 @@ Result<> read_attribute(const Line& line, proto::Media& media) {
       std::ranges::all_of(line.value, absl::ascii_isprint)) {
     media.set_label(std::string(line.value));
   }
-  if (equals_ignoring_case(line.attribute, "ptime")) {
-    std::string_view text = line.value;
-    const auto ptime_ms = parse_integer<std::uint32_t>(take_field(text, '.'));
-    // a=ptime is only a preference, so an unusable value is ignored.
-    if (ptime_ms >= kMinPtimeMs && ptime_ms <= kMaxPtimeMs) media.set_ptime_ms(*ptime_ms);
-  }
+  if (equals_ignoring_case(line.attribute, "gpmd")) read_gpmd(line, media);
+  if (equals_ignoring_case(line.attribute, "ptime"))
+    media.set_ptime_ms(parse_ptime(line.value).value_or(media.ptime_ms()));
+  if (equals_ignoring_case(line.attribute, "maxptime") && !media.has_opaque())
+    media.set_max_ptime_ms(parse_ptime(line.value).value_or(media.max_ptime_ms()));
   return {};
 }
 

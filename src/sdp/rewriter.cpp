@@ -2,7 +2,7 @@
 
 #include <fmt/compile.h>
 
-#include "sdp/proto_conversion.hpp"
+#include "sdp/format_references.hpp"
 
 namespace pomona::sdp {
 namespace {
@@ -25,8 +25,8 @@ bool is_transport_attribute(std::string_view name) {
 
 class Writer {
  public:
-  Writer(const proto::Media& audio, bool keeps_keys, Endpoint endpoint, const OriginChanges& origin)
-      : audio_(audio), keeps_keys_(keeps_keys), endpoint_(endpoint), origin_(origin) {}
+  Writer(const Description& description, const proto::Media& audio, Endpoint endpoint, const OriginChanges& origin)
+      : description_(description), audio_(audio), endpoint_(endpoint), origin_(origin) {}
 
   std::string get_text() const { return fmt::to_string(buffer_); }
 
@@ -42,7 +42,7 @@ class Writer {
       case 'k':
         return;
       case 'a':
-        if (keeps_audio_attribute(line)) write_attribute(line);
+        if (keeps_audio_attribute(line)) rewrite_audio_attribute(line);
         return;
       default:
         write_line(std::string_view(&line.type, 1), "=", line.type == 's' && line.value.empty() ? "-" : line.value);
@@ -81,8 +81,8 @@ class Writer {
       append_values("a=rtpmap:", codec.payload_type(), " ", codec.name(), "/", codec.clock_rate());
       if (codec.channel_count() != 0) append_values("/", codec.channel_count());
       write_line();
-      if (!codec.format_parameters().empty())
-        write_line("a=fmtp:", codec.payload_type(), " ", codec.format_parameters());
+      const std::string parameters = references_.rewrite_parameters(codec);
+      if (!parameters.empty()) write_line("a=fmtp:", codec.payload_type(), " ", parameters);
     }
     if (audio_.ptime_ms() != 0) write_line("a=ptime:", audio_.ptime_ms());
     write_line("a=", kDirectionNames.at(audio_.direction()));
@@ -99,9 +99,20 @@ class Writer {
     write_line("a=", line.attribute, line.value.empty() ? "" : ":", line.value);
   }
 
+  void rewrite_audio_attribute(Line line) {
+    if (line.section_index == 0 || !FormatReferences::refers_to_formats(line)) return write_attribute(line);
+    const std::optional<std::string> value = references_.rewrite_attribute(line);
+    if (!value) return;
+    line.value = *value;
+    write_attribute(line);
+  }
+
   bool keeps_audio_attribute(const Line& line) const {
-    if (equals_ignoring_case(line.attribute, "crypto")) return keeps_keys_ && line.section_index != 0;
+    if (equals_ignoring_case(line.attribute, "crypto")) return description_.keeps_audio_keys && line.section_index != 0;
     if (equals_ignoring_case(line.attribute, "ptime")) return audio_.ptime_ms() == 0;
+    if (equals_ignoring_case(line.attribute, "maxptime")) {
+      return description_.audio.max_ptime_ms() == 0 || audio_.ptime_ms() <= description_.audio.max_ptime_ms();
+    }
     return !is_listed(line.attribute, kRtpAttributes) && !is_transport_attribute(line.attribute);
   }
 
@@ -119,8 +130,9 @@ class Writer {
     write_line();
   }
 
+  const Description& description_;
   const proto::Media& audio_;
-  bool keeps_keys_;
+  FormatReferences references_{description_.audio.codecs(), audio_.codecs()};
   Endpoint endpoint_;
   std::string address_ = to_string(endpoint_.address);
   OriginChanges origin_;
@@ -131,7 +143,7 @@ class Writer {
 
 std::string rewrite_description(const Description& description, const proto::Media& audio,
                                 const LocalEndpoints& endpoints, const OriginChanges& origin) {
-  Writer writer(audio, description.keeps_audio_keys, endpoints[0], origin);
+  Writer writer(description, audio, endpoints[0], origin);
   for (const Line& line : description.get_session_lines()) writer.rewrite_line(line);
   for (std::uint32_t index = 0; index < description.get_line_count(); ++index) {
     const std::span<const Line> lines = description.get_section_lines(index);

@@ -329,5 +329,12 @@ TEST_F(FullFrontEnd, RepeatsTheReplyToAnOfferThatHasCreatedItsCall) {
   EXPECT_EQ(backend.find_record(call_id), std::nullopt);
 }
 
+TEST_F(FullFrontEnd, DoesNotRefuseTheRetransmissionOfACompletedOffer) {
+  const std::string offer = encode_command("offer", {"a"}, make_sdp(4000));
+  const std::string reply = send_datagram(offer);
+  add_stalled_commands(ng::kMaxPendingCount);
+  EXPECT_EQ(send_datagram(offer), reply);
+}
+
 }  // namespace
 }  // namespace pomona::test
