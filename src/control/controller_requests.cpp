@@ -127,7 +127,8 @@ void Controller::decide_tentative_changes(TimePoint now) {
   auto [responses, requests] = active_->tentative_changes.decide_changes(
       {.committed_revision = active_->committed_revision,
        .is_fenced = !responses_.is_holding(),
-       .is_fence_overdue = is_fence_overdue(now)},
+       .is_fence_overdue = is_fence_overdue(now),
+       .takes_reserve = [this](const rules::Rule& rule) { return executor_->calls.takes_reserve(rule); }},
       [&](const rules::Rule& rule) { return find_final_refusal(rule, now); },
       std::bind_front(&CallService::revert_change, &executor_->calls), now);
   for (PendingResponse& pending : responses) submit_response(std::move(pending));

@@ -11,8 +11,7 @@ Status Controller::get_status() const {
                 .direct_call_count = table.get_direct_call_count(),
                 .unpinned_call_count = table.get_unpinned_calls().rules.size(),
                 .free_slot_count = table.get_slots().get_free_count(),
-                .admissible_cost =
-                    get_admissible_cost(table, placement::CapacityPlan(table.get_engines()), config_.reserve_policy),
+                .admissible_cost = get_admissible_cost(table, engine_links_, config_.reserve_policy),
                 .counters = counters_,
                 .fleet = get_fleet_status(),
                 .packets = get_packet_status()};

@@ -42,8 +42,12 @@ struct SessionDescription {
   std::uint64_t version = 0;
   // No client has been told that the call has this description. Otherwise a refusal can leave it without audio.
   bool is_tentative = false;
+  // The session is only a trial, and records nothing. It should be refused if a recording would be.
+  bool checks_recording = false;
   // How many other engines of the group would share this one's calls if it failed now. 0 if that is not known yet.
   std::uint32_t other_engine_count = 0;
+  // The fraction of the engine's capacity that the work of the call's group may take.
+  double group_share = 1;
 };
 
 // What the active has yet to record about the playbacks and digits of a session, by their identifiers.
@@ -110,6 +114,9 @@ class Application {
   // Returns false if the application serves every such call, so that the client need not wait for a SessionResult.
   // Any thread may call it.
   virtual bool can_refuse(const proto::Call& /*call*/) const { return false; }
+  // Returns how much of the capacity `call` takes, which can exceed the cost that the relays count. It is called only
+  // if can_refuse is true, and likewise by any thread.
+  virtual std::uint32_t compute_work(const proto::Call& call) const { return call.cost(); }
   virtual void start_session(SessionIndex session, const SessionDescription& description, TimePoint now) = 0;
   virtual void update_session(SessionIndex session, const SessionDescription& description, TimePoint now) = 0;
   virtual void stop_session(SessionIndex session, TimePoint now) = 0;

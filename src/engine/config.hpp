@@ -40,6 +40,8 @@ struct Config {
   Duration leave_timeout = 30s;
   // Runtime sets it to Application::can_refuse. If it is empty, every session is accepted at once.
   std::function<bool(const proto::Call&)> can_refuse;
+  // Runtime sets it to Application::compute_work. If it is empty, a call's work is its cost.
+  std::function<std::uint32_t(const proto::Call&)> compute_work;
 };
 
 }  // namespace pomona::engine

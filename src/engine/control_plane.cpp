@@ -52,10 +52,13 @@ void ControlPlane::handle_message(RelayAddress relay, const proto::RelayMessage&
                                   Effects& effects) {
   groups_.at(relay.group).membership.handle_message(relay.endpoint, message, now, effects);
   if (message.has_activate() || message.has_quota_commit()) handle_tick(now, effects);
+  // The relay needs the quota that these sessions leave before it learns of their acceptance.
+  if (message.has_session_batch()) update_offers(effects);
 }
 
 void ControlPlane::set_groups(GroupTable groups, TimePoint now, Effects& effects) {
   config_.groups = std::move(groups);
+  configured_shares_ = divide_capacity(config_.capacity, config_.groups);
   shares_ = divide_capacity(usable_capacity_, config_.groups);
   for (auto& [id, group] : groups_) {
     if (config_.groups.contains(id)) {
@@ -97,23 +100,39 @@ bool ControlPlane::is_finished(GroupId id, const Group& group, TimePoint now) co
   if (membership.has_sessions()) return false;
   if (group.leave_deadline && membership.get_held_quota() == 0) return true;
   // No active can release the excess, but a new incarnation does not have it.
-  return !membership.has_active_relay() && membership.get_held_quota() > get_share(id);
+  return !membership.has_active_relay() && membership.get_held_quota() > get_share(shares_, id);
+}
+
+std::uint32_t ControlPlane::get_usable_quota(GroupId id, const Membership& membership) const {
+  if (membership.has_active_relay()) return membership.get_held_quota();
+  // The group cannot confirm a lower share, and its next active starts with the offer of that.
+  return std::min(membership.get_held_quota(), std::max(get_share(shares_, id), membership.get_work()));
 }
 
 void ControlPlane::update_offers(Effects& effects) {
-  auto held_quota = static_cast<std::int64_t>(get_held_quota());
   for (auto& [id, group] : groups_) {
     Membership& membership = group.membership;
     if (!membership.has_active_relay()) continue;
     // An increase takes only what the other groups have confirmed as released.
-    const std::int64_t held_by_others = held_quota - membership.get_held_quota();
-    const std::int64_t quota = std::clamp<std::int64_t>(usable_capacity_ - held_by_others, 0, get_share(id));
-    const bool is_leaving = group.leave_deadline.has_value();
-    const std::optional<proto::QuotaOffer>& offer = membership.get_offer();
-    if (!offer || offer->is_leaving() != is_leaving || offer->quota() != quota) {
-      membership.send_offer(quota, is_leaving, effects);
+    std::int64_t unheld_capacity = config_.capacity;
+    std::int64_t unused_capacity = usable_capacity_;
+    for (const auto& [other_id, other] : groups_) {
+      if (other_id == id) continue;
+      unheld_capacity -= other.membership.get_held_quota();
+      unused_capacity -= get_usable_quota(other_id, other.membership);
     }
-    held_quota = held_by_others + membership.get_held_quota();
+    const std::uint32_t available_quota = std::max<std::int64_t>(std::min(unheld_capacity, unused_capacity), 0);
+    const std::uint32_t share = get_share(shares_, id);
+    const std::uint32_t configured_share = get_share(configured_shares_, id);
+    const bool is_leaving = group.leave_deadline.has_value();
+    const bool may_retain = !is_leaving && membership.get_held_quota() > configured_share;
+    membership.update_offer({.quota = std::min(available_quota, share),
+                             .max_retained_quota = may_retain ? available_quota : 0,
+                             .is_leaving = is_leaving,
+                             .awaits_release = available_quota < share},
+                            effects);
+    membership.set_group_share(static_cast<double>(std::max(configured_share, membership.get_held_quota())) /
+                               std::max(config_.capacity, 1U));
   }
 }
 

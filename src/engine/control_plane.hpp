@@ -42,6 +42,8 @@ class ControlPlane {
   std::uint64_t get_held_quota() const;
 
  private:
+  using Shares = std::map<GroupId, std::uint32_t>;
+
   struct Group {
     Membership membership;
     // Set once the group is no longer configured, and is asked to move its calls.
@@ -53,11 +55,15 @@ class ControlPlane {
   bool is_finished(GroupId id, const Group& group, TimePoint now) const;
   void update_offers(Effects& effects);
   // It is 0 for a group that is leaving.
-  std::uint32_t get_share(GroupId id) const { return shares_.contains(id) ? shares_.at(id) : 0; }
+  static std::uint32_t get_share(const Shares& shares, GroupId id) { return shares.contains(id) ? shares.at(id) : 0; }
+  // Returns how much of the usable capacity the group can be using.
+  std::uint32_t get_usable_quota(GroupId id, const Membership& membership) const;
 
   Config config_;
   std::uint32_t usable_capacity_ = config_.capacity;
-  std::map<GroupId, std::uint32_t> shares_ = divide_capacity(usable_capacity_, config_.groups);
+  // Of the usable capacity, and of Config::capacity.
+  Shares shares_ = divide_capacity(usable_capacity_, config_.groups);
+  Shares configured_shares_ = shares_;
   std::mt19937_64 random_;
   std::uint64_t run_id_ = generate_identifier();
   std::map<GroupId, Group> groups_;

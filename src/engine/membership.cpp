@@ -20,6 +20,7 @@ Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const p
   description->address.pin_token = PinToken{session.pin_token()};
   description->version = session.version();
   description->is_tentative = session.is_tentative();
+  description->checks_recording = session.checks_recording();
   description->start_time = now - std::chrono::microseconds(std::min(session.elapsed_us(), kMaxElapsedUs));
   // A new service starts late instead, so that the caller hears the whole prompt.
   if (session.elapsed_us() > 0) description->start_time -= delay;
@@ -38,7 +39,7 @@ Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const p
 
 Membership::Membership(const Config& config, GroupId group, std::uint64_t run_id, Incarnation incarnation,
                        Effects& effects)
-    : group_(group), can_refuse_(config.can_refuse) {
+    : group_(group), can_refuse_(config.can_refuse), compute_work_(config.compute_work) {
   registration_.set_protocol_version(kEngineProtocolVersion);
   registration_.set_group_id(to_underlying(group));
   registration_.set_name(config.name);
@@ -149,13 +150,19 @@ void Membership::handle_sessions(const proto::SessionBatch& batch, Duration dela
       continue;
     }
     (*description)->other_engine_count = other_engine_count_;
+    (*description)->group_share = group_share_;
     const proto::Call& call = (*description)->call;
     const bool is_refusable = can_refuse_ && can_refuse_(call);
     // The media plane holds the packets of a session that it lacks, but would apply the old description to those that
     // overtake an update.
     const bool needs_confirmation = !is_refusable && previous != sessions_.end();
-    load_ += call.cost() -
-             std::exchange(sessions_[pin_token], Session{session.call_key(), session.version(), call.cost()}).cost;
+    // A trial has no cost, and takes none of the quota.
+    const std::uint32_t work =
+        is_refusable && compute_work_ && call.cost() > 0 ? std::max(compute_work_(call), call.cost()) : call.cost();
+    const Session replaced =
+        std::exchange(sessions_[pin_token], Session{session.call_key(), session.version(), call.cost(), work});
+    load_ += call.cost() - replaced.cost;
+    work_ += work - replaced.work;
     if (is_refusable || needs_confirmation) {
       pending_sessions_.insert(pin_token);
       receipt.add_pending_pin_tokens(session.pin_token());
@@ -169,14 +176,26 @@ void Membership::stop_session(PinToken pin_token, proto::Receipt& receipt, Effec
   const auto node = sessions_.extract(pin_token);
   if (node.empty()) return;
   load_ -= node.mapped().cost;
+  work_ -= node.mapped().work;
   recording_reports_.erase(pin_token);
   if (pending_sessions_.erase(pin_token) > 0) receipt.add_accepted_pin_tokens(to_underlying(pin_token));
   effects.media_commands.push_back({group_, DeleteSession{pin_token}});
 }
 
 void Membership::handle_commit(const proto::QuotaCommit& commit) {
-  committed_quota_ = commit.quota();
-  if (commit.sequence_number() == last_sequence_number_) unconfirmed_quota_ = 0;
+  std::uint64_t quota = commit.quota();
+  if (work_ > load_)
+    quota = std::max(quota, std::min<std::uint64_t>(get_held_quota(), (quota * work_ + load_ - 1) / load_));
+  if (offer_ && commit.sequence_number() == last_sequence_number_) {
+    quota = commit.quota() <= offer_->quota() ? offered_quota_ : std::max<std::uint64_t>(quota, offered_quota_);
+    unconfirmed_quota_ = 0;
+  }
+  committed_quota_ = quota;
+}
+
+std::uint32_t Membership::convert_to_cost(std::uint32_t work_quota) const {
+  if (work_ == load_ || 4 * std::uint64_t{work_} < work_quota) return work_quota - (work_ - load_);
+  return std::uint64_t{work_quota} * load_ / work_;
 }
 
 void Membership::handle_session_result(const SessionResult& result, Effects& effects) {
@@ -234,12 +253,25 @@ void Membership::add_acceptance(PinToken pin_token, Effects& effects) const {
   std::get<proto::EngineMessage>(list.back().body).mutable_receipt()->add_accepted_pin_tokens(to_underlying(pin_token));
 }
 
-void Membership::send_offer(std::uint32_t quota, bool is_leaving, Effects& effects) {
-  unconfirmed_quota_ = std::max(unconfirmed_quota_, quota);
+void Membership::update_offer(const Offer& offer, Effects& effects) {
+  // Each offer costs a log entry, so a converted quota has a margin, within which it stays as the calls change.
+  constexpr std::uint32_t kInverseMargin = 100;
+  const std::uint32_t max_quota = convert_to_cost(offer.quota);
+  const std::uint32_t margin = work_ > load_ ? max_quota / kInverseMargin : 0;
+  const std::uint32_t max_retained_quota = convert_to_cost(offer.max_retained_quota);
+  if (offer_ && offered_quota_ == offer.quota && offer_->quota() <= max_quota &&
+      offer_->quota() >= max_quota - 2 * margin && offer_->max_retained_quota() == max_retained_quota &&
+      offer_->is_leaving() == offer.is_leaving && offer_->awaits_release() == offer.awaits_release) {
+    return;
+  }
+  offered_quota_ = offer.quota;
+  unconfirmed_quota_ = std::max(unconfirmed_quota_, offer.quota);
   offer_.emplace();
   offer_->set_sequence_number(++last_sequence_number_);
-  offer_->set_quota(quota);
-  offer_->set_is_leaving(is_leaving);
+  offer_->set_quota(max_quota - margin);
+  offer_->set_max_retained_quota(max_retained_quota);
+  offer_->set_is_leaving(offer.is_leaving);
+  offer_->set_awaits_release(offer.awaits_release);
   *add_message(*active_relay_, effects).mutable_quota_offer() = *offer_;
 }
 

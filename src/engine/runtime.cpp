@@ -9,6 +9,7 @@ namespace {
 
 Config bind_application(Config config, const Application& application) {
   config.can_refuse = std::bind_front(&Application::can_refuse, &application);
+  config.compute_work = std::bind_front(&Application::compute_work, &application);
   return config;
 }
 

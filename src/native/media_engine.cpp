@@ -6,9 +6,7 @@
 namespace pomona::native {
 namespace {
 
-constexpr Duration kCapacityInterval = 50ms;
-// Each offer costs every group a log entry.
-constexpr double kCapacityTolerance = 0.02;
+constexpr Duration kCapacityInterval = 1s;
 
 }  // namespace
 
@@ -19,7 +17,6 @@ MediaEngine::MediaEngine(net::EventLoop& loop, const Config& config)
       load_account_(config.engine.capacity),
       estimator_(config.engine.capacity),
       measured_capacity_(config.engine.capacity),
-      offered_capacity_(config.engine.capacity),
       runtime_(loop, config.engine, {config.secret, config.tick_interval}, create_shards(config)),
       timer_(loop, [this] { update_capacity(); }) {
   timer_.schedule_every(kCapacityInterval);
@@ -49,20 +46,12 @@ std::vector<engine::Shard> MediaEngine::create_shards(const Config& config) {
 }
 
 void MediaEngine::update_capacity() {
-  if (const TimePoint now = Clock::now(); now >= sample_time_) {
-    sample_time_ = now + 1s;
-    const double utilization =
-        std::ranges::max_element(session_tables_, {}, &service::SessionTable::get_utilization)->get_utilization();
-    const auto cost = static_cast<std::uint32_t>(load_account_.get_load().cost);
-    const std::uint32_t capacity = estimator_.add_sample({cost, utilization});
-    if (std::exchange(measured_capacity_, capacity) != capacity)
-      spdlog::info("event=forwarding_capacity capacity={} load={} utilization={:.2f}", capacity, cost, utilization);
-  }
-  const std::uint32_t capacity = std::min(measured_capacity_, load_account_.compute_usable_capacity());
-  const double change = std::abs(static_cast<double>(capacity) - offered_capacity_);
-  if (change == 0 || (change < kCapacityTolerance * offered_capacity_ && capacity != load_account_.get_capacity()))
-    return;
-  offered_capacity_ = capacity;
+  const double utilization =
+      std::ranges::max_element(session_tables_, {}, &service::SessionTable::get_utilization)->get_utilization();
+  const auto work = static_cast<std::uint32_t>(load_account_.get_load().work);
+  const std::uint32_t capacity = estimator_.add_sample({work, utilization});
+  if (std::exchange(measured_capacity_, capacity) == capacity) return;
+  spdlog::info("event=forwarding_capacity capacity={} load={} utilization={:.2f}", capacity, work, utilization);
   runtime_.limit_capacity(capacity);
 }
 

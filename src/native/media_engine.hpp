@@ -29,8 +29,6 @@ class MediaEngine {
   std::vector<std::unique_ptr<port::Port>> ports_;
   engine::CapacityEstimator estimator_;
   std::uint32_t measured_capacity_;
-  std::uint32_t offered_capacity_;
-  TimePoint sample_time_;
   engine::Runtime runtime_;
   net::Timer timer_;
 };

@@ -65,7 +65,8 @@ std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePol
   std::uint64_t largest_load = 0;
   for (const rules::Engine& engine : engines) {
     if (!engine.accepts_calls()) continue;
-    const std::uint64_t quota = engine.record.quota();
+    // All calls of an engine need room elsewhere, including those beyond a lowered quota.
+    const std::uint64_t quota = engine.record.quota() > 0 ? engine.calls.load + compute_free_cost(engine) : 0;
     total_quota += quota;
     largest_engine = std::max(largest_engine, quota);
     if (quota == 0) largest_load = std::max(largest_load, engine.calls.load);
@@ -77,6 +78,43 @@ std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePol
   const std::uint64_t lost_quota =
       largest_domain == total_quota ? largest_engine : std::max(largest_domain, largest_engine);
   return std::max(lost_quota, largest_load) + compute_fragmentation(engines, new_call_cost);
+}
+
+std::int64_t compute_spare_cost(std::span<const rules::Engine> engines, ReservePolicy policy,
+                                std::uint64_t unpinned_cost, std::uint32_t new_call_cost) {
+  std::int64_t spare_cost = -static_cast<std::int64_t>(compute_reserve(engines, policy, new_call_cost) + unpinned_cost);
+  for (const rules::Engine& engine : engines)
+    spare_cost += engine.accepts_calls() ? compute_free_cost(engine) : -static_cast<std::int64_t>(engine.calls.load);
+  return spare_cost;
+}
+
+std::vector<std::uint32_t> lower_quotas(std::span<const rules::Engine> engines,
+                                        std::span<const std::uint32_t> target_quotas, ReservePolicy policy,
+                                        std::uint64_t unpinned_cost) {
+  constexpr std::uint64_t kStepCount = 4096;
+  std::vector<rules::Engine> lowered_engines(engines.size());
+  for (std::size_t index = 0; index < engines.size(); ++index) {
+    lowered_engines[index].record = engines[index].record;
+    lowered_engines[index].calls.load = engines[index].calls.load;
+    lowered_engines[index].calls.loads_by_cost = engines[index].calls.loads_by_cost;
+  }
+  std::vector<std::uint32_t> quotas(engines.size());
+  // Each engine keeps the same fraction of its excess.
+  const auto set_step = [&](std::uint64_t step) {
+    for (std::size_t index = 0; index < engines.size(); ++index) {
+      const std::uint64_t excess = engines[index].record.quota() - target_quotas[index];
+      quotas[index] = target_quotas[index] + (excess * step + kStepCount - 1) / kStepCount;
+      lowered_engines[index].record.set_quota(quotas[index]);
+    }
+  };
+  std::uint64_t min_step = 0;
+  for (std::uint64_t max_step = kStepCount; min_step < max_step;) {
+    const std::uint64_t step = (min_step + max_step) / 2;
+    set_step(step);
+    compute_spare_cost(lowered_engines, policy, unpinned_cost) >= 0 ? max_step = step : min_step = step + 1;
+  }
+  set_step(min_step);
+  return quotas;
 }
 
 CapacityPlan::CapacityPlan(std::span<const rules::Engine> engines) {

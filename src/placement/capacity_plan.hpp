@@ -26,6 +26,17 @@ enum class ReservePolicy : std::uint8_t {
 std::uint64_t compute_reserve(std::span<const rules::Engine> engines, ReservePolicy policy,
                               std::uint32_t new_call_cost = 0);
 
+// Returns the free cost that remains beside the reserve and the calls that need an engine, which include those of
+// `unpinned_cost`. It is negative if the reserve is short.
+std::int64_t compute_spare_cost(std::span<const rules::Engine> engines, ReservePolicy policy,
+                                std::uint64_t unpinned_cost, std::uint32_t new_call_cost = 0);
+
+// Returns, by engine index, the quotas that are nearest to `target_quotas` and keep the reserve. None exceeds the
+// engine's present quota, and nor may its target.
+std::vector<std::uint32_t> lower_quotas(std::span<const rules::Engine> engines,
+                                        std::span<const std::uint32_t> target_quotas, ReservePolicy policy,
+                                        std::uint64_t unpinned_cost);
+
 struct Allocation {
   EngineIndex engine{};
   std::uint32_t call_count = 0;

@@ -32,6 +32,16 @@ bool have_mixed_codecs(std::span<const rules::Engine> engines) {
   });
 }
 
+std::uint32_t find_missing_encoders(std::span<const rules::Engine> engines) {
+  std::uint32_t mask = 0;
+  for (const rules::Engine& engine : engines) {
+    if (!engine.accepts_calls()) continue;
+    if (!engine.record.has_capabilities()) return 0;
+    for (const std::string& name : engine.record.capabilities().codecs()) mask |= get_encoder_bit(name);
+  }
+  return mask != 0 ? ~mask & ((1U << kEncoderNames.size()) - 1) : 0;
+}
+
 bool has_required_codecs(const proto::EngineRecord& engine, const proto::Call& call) {
   if (plays_media(call) && !engine.capabilities().plays_media()) return false;
   if (!engine.has_capabilities()) return true;

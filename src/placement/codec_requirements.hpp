@@ -12,4 +12,8 @@ bool have_mixed_codecs(std::span<const rules::Engine> engines);
 // engine that has registered no capabilities may be able to serve any call without a playback or digits.
 bool has_required_codecs(const proto::EngineRecord& engine, const proto::Call& call);
 
+// Returns the entries of kEncoderNames that every engine which accepts calls is known to lack; 0 without such an
+// engine.
+std::uint32_t find_missing_encoders(std::span<const rules::Engine> engines);
+
 }  // namespace pomona::placement

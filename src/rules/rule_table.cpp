@@ -246,7 +246,13 @@ void RuleTable::put_rule(const proto::PutRule& command, const CallDescription& c
     const Rule& previous = modify_rule(first_slot);
     remove_from_indexes(previous);
     for (std::size_t index = 0; index < previous.legs.size(); ++index) {
-      previous_endpoints.at(index) = previous.legs[index].list_held_endpoints();
+      const Leg& leg = previous.legs[index];
+      if (index < previous_endpoints.size()) {
+        previous_endpoints[index] = leg.list_held_endpoints();
+      } else {
+        observer.handle_leg_erasure(leg);
+        release_leg(leg, now, observer);
+      }
     }
     claim_slots(rules_by_slot_[to_underlying(first_slot)], command, now);
   }
@@ -279,12 +285,14 @@ void RuleTable::erase_rule(LegSlot first_slot, GroupTime now, TableObserver& obs
   const std::shared_ptr<const Rule> rule = std::move(rules_by_slot_[to_underlying(first_slot)]);
   undo_records_.erase(first_slot);
   observer.handle_rule_erasure(*rule);
-  for (const Leg& leg : rule->legs) {
-    for (const Endpoint endpoint : leg.list_held_endpoints()) observer.handle_endpoint_release(endpoint);
-    slots_.release_slot(leg.slot, now + config_.port_quarantine);
-    rules_by_slot_[to_underlying(leg.slot)].reset();
-  }
+  for (const Leg& leg : rule->legs) release_leg(leg, now, observer);
   --call_count_;
+}
+
+void RuleTable::release_leg(const Leg& leg, GroupTime now, TableObserver& observer) {
+  for (const Endpoint endpoint : leg.list_held_endpoints()) observer.handle_endpoint_release(endpoint);
+  slots_.release_slot(leg.slot, now + config_.port_quarantine);
+  rules_by_slot_[to_underlying(leg.slot)].reset();
 }
 
 void RuleTable::set_pins(const proto::SetPins& command, GroupTime now, TableObserver& observer) {

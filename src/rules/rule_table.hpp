@@ -42,6 +42,8 @@ class TableObserver {
   virtual void handle_tentative_change(const Rule& /*rule*/, const proto::UndoRecord& /*undo*/) {}
   virtual void handle_finalization(const Rule& /*rule*/) {}
   virtual void handle_rule_erasure(const Rule& /*rule*/) {}
+  // The rule keeps its other legs, and handle_rule_change follows.
+  virtual void handle_leg_erasure(const Leg& /*leg*/) {}
   virtual void handle_mapping_change(const Leg& /*leg*/) {}
   // Precedes handle_rule_erasure, unless the setup was refused.
   virtual void handle_call_end(const Rule& /*rule*/, proto::EndCause /*cause*/, GroupTime /*time*/) {}
@@ -149,6 +151,7 @@ class RuleTable {
   void set_mapping(const proto::SetMapping& command, TableObserver& observer);
   // Sets `flag`, which is is_detached or is_rtcp_detached.
   void detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observer);
+  void release_leg(const Leg& leg, GroupTime now, TableObserver& observer);
   void set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer);
   void challenge_leg(LegSlot slot, TableObserver& observer);
   void set_claim_pending(LegSlot slot, bool is_pending, TableObserver& observer);

@@ -48,7 +48,7 @@ std::string FormatReferences::reorder_entries(std::string_view text) const {
 std::optional<std::string> FormatReferences::rewrite_attribute(const Line& line) const {
   if (has_entry_per_format(line)) return reorder_entries(line.value);
   std::string_view text = line.value;
-  const std::optional<std::string> payload_type = map_payload_type(take_word(text));
+  std::optional<std::string> payload_type = map_payload_type(take_word(text));
   if (!payload_type || text.empty()) return payload_type;
   return fmt::format("{} {}", *payload_type, trim_whitespace(text));
 }

@@ -1,8 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
+#include <map>
 #include <mutex>
+
+#include "common/identifiers.hpp"
+#include "common/result.hpp"
 
 namespace pomona::service {
 
@@ -15,19 +20,37 @@ struct Load {
   bool operator==(const Load&) const = default;
 };
 
-// Keeps an engine's work within its capacity, although the relays count a transcoded call like any other unless its
-// client says otherwise. Any thread may call its functions.
+struct GroupShare {
+  GroupId group{};
+  // Of the capacity.
+  double fraction = 1;
+};
+
+// Keeps an engine's work within its capacity, and that of each group within its share, although the relays count a
+// transcoded call like any other unless its client says otherwise. Any thread may call its functions.
 class LoadAccount {
  public:
   explicit LoadAccount(std::uint32_t capacity) : capacity_(capacity) {}
 
-  // Replaces `previous` by `next`, unless that adds work of which the relays do not know, and exceeds the capacity.
-  bool try_replace_load(Load previous, Load next) {
+  // Replaces `previous` by `next`, unless that adds work of which the relays do not know, and exceeds a limit.
+  Result<> replace_load(Load previous, Load next, GroupShare share = {}) {
     const std::scoped_lock lock(mutex_);
-    const Load total{total_.cost - previous.cost + next.cost, total_.work - previous.work + next.work};
-    if (total.work > capacity_ && next.work > std::max(next.cost, previous.work)) return false;
-    total_ = total;
-    return true;
+    std::uint64_t& group_work = group_works_[share.group];
+    if (next.work > std::max(next.cost, previous.work)) {
+      const std::uint64_t added_work = next.work - previous.work;
+      const std::uint64_t group_capacity = std::llround(share.fraction * capacity_);
+      if (total_.work + added_work > capacity_) {
+        return make_error("the engine is full: the call's codecs cost {}, and {} of its capacity of {} are in use",
+                          next.work, total_.work, capacity_);
+      }
+      if (group_work + added_work > group_capacity) {
+        return make_error("the engine is full: the call's codecs cost {}, and {} of the group's share of {} are in use",
+                          next.work, group_work, group_capacity);
+      }
+    }
+    total_ = {total_.cost - previous.cost + next.cost, total_.work - previous.work + next.work};
+    group_work += next.work - previous.work;
+    return {};
   }
 
   Load get_load() const {
@@ -35,19 +58,11 @@ class LoadAccount {
     return total_;
   }
 
-  // Returns the capacity to offer, in the relays' units. From a quarter of the capacity on, the present calls are taken
-  // as a sample of those to come, so that the relays' reserve holds the calls of an engine like this one.
-  std::uint32_t compute_usable_capacity() const {
-    const auto [cost, work] = get_load();
-    return 4 * work < capacity_ ? capacity_ - work + cost : capacity_ * cost / std::max<std::uint64_t>(work, 1);
-  }
-
-  std::uint32_t get_capacity() const { return capacity_; }
-
  private:
-  std::uint64_t capacity_;
+  std::uint32_t capacity_;
   mutable std::mutex mutex_;
   Load total_;
+  std::map<GroupId, std::uint64_t> group_works_;
 };
 
 }  // namespace pomona::service

@@ -20,10 +20,23 @@ std::optional<std::size_t> find_destination(const proto::Call& call, std::size_t
   return std::nullopt;
 }
 
+// Returns the cost of the most costly form of `conversion` that `codecs` can serve.
+double compute_max_cost(const codec::CodecTable& codecs, const proto::Conversion& conversion) {
+  const codec::CodecType* offerer_type = find_codec_type(codecs, conversion.offerer_codec());
+  double cost = 0;
+  for (const proto::Codec& codec : conversion.answerer_codecs()) {
+    const codec::CodecType* type = find_codec_type(codecs, codec);
+    if (offerer_type != nullptr && type != nullptr) cost = std::max(cost, offerer_type->cost + type->cost);
+  }
+  return cost;
+}
+
 }  // namespace
 
 Result<Load> check_call(const codec::CodecTable& codecs, const proto::Call& call) {
   double cost = kBridgeCost;
+  // An active of release 0.3.0 ends may_need_conversion at the answer, and keeps the field that it does not know.
+  if (call.may_need_conversion()) cost += compute_max_cost(codecs, call.possible_conversion());
   for (int index = 0; index < call.legs_size(); ++index) {
     Result<> result;
     if (const std::optional<std::size_t> destination = find_destination(call, index)) {
@@ -41,6 +54,7 @@ Result<Load> check_call(const codec::CodecTable& codecs, const proto::Call& call
 
 void Session::set_description(const engine::SessionDescription& description, TimePoint now) {
   reporter_.set_description(description);
+  group_share_ = {description.address.group, description.group_share};
   status_time_ = now;
   candidate_.reset();
   if (!needs_check(description)) return apply_description(description, now);
@@ -218,13 +232,10 @@ std::optional<Result<>> Session::poll_status(TimePoint now) {
 // A call that does not fit is served all the same, until the relay has moved it or refused its setup.
 Result<> Session::account_load(const Result<Load>& load) {
   if (!load) return tl::make_unexpected(load.error());
-  LoadAccount& account = resources_.load_account;
-  if (*load != accounted_load_ && !account.try_replace_load(accounted_load_, *load)) {
-    return make_error("the engine is full: the call's codecs cost {}, and {} of its capacity of {} are in use",
-                      load->work, account.get_load().work, account.get_capacity());
-  }
-  accounted_load_ = *load;
-  return {};
+  if (*load == accounted_load_) return {};
+  return resources_.load_account.replace_load(accounted_load_, *load, group_share_).map([&] {
+    accounted_load_ = *load;
+  });
 }
 
 }  // namespace pomona::service

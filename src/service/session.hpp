@@ -33,7 +33,7 @@ class Session {
   // `resources` must outlive this object.
   Session(const Resources& resources, TimePoint now) : resources_(resources), start_time_(now) {}
   Session(const Session&) = delete;
-  ~Session() { resources_.load_account.try_replace_load(accounted_load_, {}); }
+  ~Session() { std::ignore = resources_.load_account.replace_load(accounted_load_, {}, group_share_); }
 
   // Must precede the other functions. handle_timer is then due at once.
   void set_description(const engine::SessionDescription& description, TimePoint now);
@@ -97,6 +97,7 @@ class Session {
   TimePoint start_time_;
   Result<Load> load_;
   Load accounted_load_;
+  GroupShare group_share_;
   bool plays_media_ = false;
   std::unique_ptr<Candidate> candidate_;
   TimePoint status_time_;

@@ -19,6 +19,11 @@ bool SessionTable::can_refuse(const proto::Call& call) const {
   return !load || load->work > load->cost;
 }
 
+std::uint32_t SessionTable::compute_work(const proto::Call& call) const {
+  const Result<Load> load = check_call(resources_.codecs, call);
+  return load ? load->work : call.cost();
+}
+
 void SessionTable::start_session(engine::SessionIndex index, const engine::SessionDescription& description,
                                  TimePoint now) {
   if (index >= entries_.size()) entries_.resize(index + 1);

@@ -18,6 +18,7 @@ class SessionTable final : public engine::Application {
   }
 
   bool can_refuse(const proto::Call& call) const override;
+  std::uint32_t compute_work(const proto::Call& call) const override;
   void start_session(engine::SessionIndex index, const engine::SessionDescription& description, TimePoint now) override;
   void update_session(engine::SessionIndex index, const engine::SessionDescription& description,
                       TimePoint now) override;

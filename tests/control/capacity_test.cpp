@@ -203,13 +203,38 @@ TEST_F(ContendedPoolTest, ReservesOfTheGroupsAddUpToOneEngine) {
 }
 
 // The simulated engines throw if their load exceeds their capacity.
-TEST_F(ContendedPoolTest, RaisedWeightGetsOnlyWhatTheOtherGroupsCallsLeave) {
+TEST_F(ContendedPoolTest, RaisedWeightGetsOnlyWhatTheOtherGroupsCallsAndReserveLeave) {
   set_weights({11, 1});
   ASSERT_EQ(add_calls(0, 540), 540U);
   set_weights({1, 11});
   EXPECT_EQ(add_calls(0, 1), 0U);
-  EXPECT_NEAR(add_calls(1, 600), 240, 3);
+  EXPECT_NEAR(add_calls(1, 600), 60, 3);
   EXPECT_EQ(get_status().call_count, 540U);
+  EXPECT_EQ(count_unpinned_calls_after_crash(), 0U);
+}
+
+TEST_F(ContendedPoolTest, ReserveHoldsWhileTheWeightsChangeOneEngineAtATime) {
+  set_weights({299, 1});
+  ASSERT_EQ(add_calls(0, 550), 550U);
+  for (std::size_t index = 0; index < 3; ++index) {
+    cluster.get_engine(index).set_group_weights({1, 1});
+    scheduler.advance_time(200ms);
+    add_calls(1, 300);
+  }
+  EXPECT_EQ(count_unpinned_calls_after_crash(), 0U);
+}
+
+TEST_F(ContendedPoolTest, GroupReleasesItsRetainedQuotaAsItsCallsEnd) {
+  set_weights({11, 1});
+  std::vector<proto::Call> calls(450);
+  for (proto::Call& call : calls)
+    ASSERT_EQ(execute_request(control::CreateCall{call = border.describe_call(1)}).outcome, Outcome::ok);
+  set_weights({1, 1});
+  for (; calls.size() > 290; calls.pop_back())
+    border.send_request(control::DeleteCall{calls.back().id()}, [](const Response&) {});
+  scheduler.advance_time(500ms);
+  EXPECT_EQ(add_calls(1, 600), 300U);
+  EXPECT_EQ(add_calls(0, 600), 10U);
 }
 
 TEST_F(ContendedPoolTest, GroupThatIsCutOffKeepsItsQuotaWhileTheWeightsChange) {

@@ -1,43 +1,7 @@
 // The open bugs of the control plane and of whole groups, which docs/known-issues.md lists.
 #include <gtest/gtest-spi.h>
 
-#include "common/call_legs.hpp"
 #include "tests/control/cluster_fixture.hpp"
-#include "tests/control/direct_rule_fixture.hpp"
-
-namespace pomona::control {
-namespace {
-
-class CallIssueTest : public DirectRuleTest {
- protected:
-  void refuse_recordings() {
-    for (const auto& engine : engines) engine->recording_error = "service.record: the recording disk is full";
-  }
-};
-
-TEST_F(CallIssueTest, KnownIssueSetupThatTheEnginesRefuseUsesTheRateOfItsSbc) {
-  get_active().controller.set_sbc_limits({{"sbc", {*parse_ipv4_prefix("0.0.0.0/0")}, 0, 1}});
-  refuse_recordings();
-  ASSERT_EQ(execute_request(CreateCall{describe_bridge("a", 1000, /*records=*/true)}).outcome, Outcome::engine_refused);
-  const Response response = execute_request(CreateCall{describe_call("b", 2000)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response.outcome, Outcome::ok) << response.message, "max_setups_per_s");
-}
-
-TEST_F(CallIssueTest, KnownIssueRefusedUpdateThatAddsAStreamLeavesItsLegs) {
-  ASSERT_EQ(execute_request(CreateCall{describe_bridge()}).outcome, Outcome::ok);
-  refuse_recordings();
-  proto::Call call = describe_bridge("a", 1000, /*records=*/true);
-  for (const int index : {2, 3}) {
-    proto::Leg& leg = get_mutable_leg(call, index);
-    *leg.mutable_remote() = describe_call("", 3000 + 2 * index).legs(0).remote();
-    leg.mutable_opaque()->set_media_type("video");
-  }
-  ASSERT_EQ(update_call(call).outcome, Outcome::engine_refused);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(execute_request(GetCall{"a"}).calls.at(0).legs.size(), 2U), "legs.size()");
-}
-
-}  // namespace
-}  // namespace pomona::control
 
 namespace pomona::simulation {
 namespace {
@@ -85,18 +49,6 @@ class GroupIssueTest : public ClusterTest {
 
   const Topology& topology = environment.topology;
 };
-
-TEST_F(GroupIssueTest, KnownIssuePlannedSwitchoversDelayTheHandoverForAnUnreachableSbc) {
-  add_call();
-  for (int count = 0; count < 3; ++count) {
-    ASSERT_NO_FATAL_FAILURE(switch_over());
-    ASSERT_TRUE(wait_until_settled());
-    scheduler.advance_time(2s);
-  }
-  cut_active_from_sbc(5s);
-  const bool has_handed_over = wait_until_handover(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_handed_over), "has_handed_over");
-}
 
 TEST_F(GroupIssueTest, KnownIssueActiveThatAnSbcHasNeverAnsweredDoesNotHandOver) {
   cut_active_from_sbc(20s);
@@ -224,28 +176,10 @@ class PoolIssueTest : public GroupIssueTest {
     return count;
   }
 
-  void set_weights(const std::vector<std::uint32_t>& weights) {
-    for (std::size_t index = 0; index < 3; ++index) cluster.get_engine(index).set_group_weights(weights);
-    scheduler.advance_time(1s);
-  }
-
   control::Status get_group_status(std::size_t group) {
     return cluster.get_relay(cluster.get_active_host(group)).get_status();
   }
 };
-
-TEST_F(PoolIssueTest, KnownIssueAddedGroupTakesTheReserveOfTheFirst) {
-  // Group 1 has no share yet.
-  set_weights({1000, 1});
-  ASSERT_EQ(fill_group(0, 50), 50U);
-  set_weights({1, 1});
-  fill_group(1, 50);
-  cluster.kill_process(topology.get_engine_host(0));
-  scheduler.advance_time(3s);
-  const std::uint64_t unpinned_count =
-      get_group_status(0).unpinned_call_count + get_group_status(1).unpinned_call_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unpinned_count, 0U), "unpinned_count");
-}
 
 TEST_F(PoolIssueTest, KnownIssueCallThatCrashesEnginesMakesAnotherGroupFailAHarmlessCall) {
   for (const std::size_t group : {0, 1}) ASSERT_EQ(fill_group(group, 17 + group), 17 + group);

@@ -93,7 +93,7 @@ TEST_F(OpaqueRuleTest, RevertedUpdateRemovesTheStreamThatItHasAdded) {
   const RequestId update = submit_update(add_stream(describe_bridge("a", 1000, /*records=*/true), 1, "text"));
   advance_time(6s);
   EXPECT_EQ(wait_for_response(update).outcome, Outcome::engine_refused);
-  EXPECT_FALSE(get_flow(2).remote.is_specified());
+  EXPECT_EQ(get_active().legs.size(), 2U);
   EXPECT_EQ(get_rule("a").call.get_bytes(), describe_bridge().SerializeAsString());
 }
 

@@ -1,4 +1,5 @@
 // A refused update changes neither the route of a live call nor what its legs receive.
+#include "common/call_legs.hpp"
 #include "tests/control/direct_rule_fixture.hpp"
 
 namespace pomona::control {
@@ -16,6 +17,10 @@ class RefusedUpdateTest : public DirectRuleTest {
 
   void refuse_calls() {
     for (const auto& engine : engines) engine->recording_error = "service.prompt: the file is missing";
+  }
+
+  void refuse_recordings() {
+    for (const auto& engine : engines) engine->recording_error = "service.record: the recording disk is full";
   }
 
   // Returns the response to `request`, and calls `check_state` every millisecond until then.
@@ -111,6 +116,31 @@ TEST_F(RefusedUpdateTest, NextCallOnThatEndpointWaitsForADrainAfterATeardownDuri
   submit_request(DeleteCall{"a"});
   wait_until([&] { return !get_active().legs.contains(slot); });
   EXPECT_GE(wait_until([&] { return is_answered(setup); }), Config{}.drain_interval);
+}
+
+TEST_F(RefusedUpdateTest, RefusedSetupUsesNoneOfTheRateOfItsSbc) {
+  get_active().controller.set_sbc_limits({{"sbc", {*parse_ipv4_prefix("0.0.0.0/0")}, 0, 1}});
+  refuse_recordings();
+  ASSERT_EQ(execute_request(CreateCall{describe_bridge("a", 1000, /*records=*/true)}).outcome, Outcome::engine_refused);
+  const Response response = execute_request(CreateCall{describe_call("b", 2000)});
+  EXPECT_EQ(response.outcome, Outcome::ok) << response.message;
+}
+
+TEST_F(RefusedUpdateTest, LegsOfARefusedStreamAreRemoved) {
+  ASSERT_EQ(execute_request(CreateCall{describe_bridge()}).outcome, Outcome::ok);
+  refuse_recordings();
+  proto::Call call = describe_bridge("a", 1000, /*records=*/true);
+  for (const int index : {2, 3}) {
+    proto::Leg& leg = get_mutable_leg(call, index);
+    *leg.mutable_remote() = describe_call("", 3000 + 2 * index).legs(0).remote();
+    leg.mutable_opaque()->set_media_type("video");
+  }
+  ASSERT_EQ(update_call(call).outcome, Outcome::engine_refused);
+  EXPECT_EQ(execute_request(GetCall{"a"}).calls.at(0).legs.size(), 2U);
+  advance_time(100ms);
+  for (const auto& relay : relays) EXPECT_EQ(relay->legs.size(), 2U);
+  for (const auto& engine : engines) engine->recording_error.reset();
+  EXPECT_EQ(update_call(call).calls.at(0).legs.size(), 4U);
 }
 
 }  // namespace

@@ -11,6 +11,10 @@ Ipv4Address get_engine_address(std::size_t index) { return Ipv4Address{100} + in
 
 bool can_refuse(const proto::Call& call) { return call.service().record() || !call.service().prompt().empty(); }
 
+std::uint32_t compute_work(const proto::Call& call) {
+  return call.service().prompt() == "costly.wav" ? 4 : call.cost();
+}
+
 }  // namespace
 
 void ScriptedRelay::send_to_dataplane(dataplane::Command command) {
@@ -96,7 +100,8 @@ void ScriptedGroupTest::start_engine(std::size_t index, std::optional<proto::Cap
                         .media_address = get_engine_address(index),
                         .capacity = engine_capacity,
                         .capabilities = std::move(capabilities),
-                        .can_refuse = can_refuse};
+                        .can_refuse = can_refuse,
+                        .compute_work = compute_work};
   for (std::size_t relay = 0; relay < kNodeCount; ++relay) {
     config.groups[GroupId{0}].relays.push_back(get_relay_address(relay).endpoint);
   }

@@ -321,19 +321,18 @@ TEST_F(ForwardingTest, TranscodesAtMostFourTimesRealTime) {
 }
 
 TEST_F(ForwardingTest, RefusesATranscodedCallBeyondTheCapacityUntilThereIsRoom) {
-  ASSERT_TRUE(load_account.try_replace_load({}, {90, 90}));
+  ASSERT_TRUE(load_account.replace_load({}, {90, 90}));
   start_bridge(make_leg("PCMU"), make_leg("AMR-WB"));
   EXPECT_TRUE(sessions.can_refuse(description.call));
   advance_time(1ms);
   EXPECT_THAT(output.errors, ElementsAre(HasSubstr("the engine is full")));
-  ASSERT_TRUE(load_account.try_replace_load({90, 90}, {}));
+  ASSERT_TRUE(load_account.replace_load({90, 90}, {}));
   advance_time(300ms);
   EXPECT_EQ(output.results.back().error, std::nullopt);
   const std::uint64_t work = 1 + find_codec_type(codecs, make_format("AMR-WB"))->cost;
   EXPECT_EQ(load_account.get_load(), (service::Load{1, work}));
-  EXPECT_EQ(load_account.compute_usable_capacity(), 100 / work);
   sessions.stop_session(0, now);
-  EXPECT_EQ(load_account.compute_usable_capacity(), 100U);
+  EXPECT_EQ(load_account.get_load(), service::Load{});
 }
 
 }  // namespace

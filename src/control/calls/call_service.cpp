@@ -13,6 +13,7 @@
 #include "control/calls/playback_progress.hpp"
 #include "control/endpoints/candidate_arbiter.hpp"
 #include "control/endpoints/endpoint_claims.hpp"
+#include "placement/codec_requirements.hpp"
 
 namespace pomona::control {
 namespace {
@@ -91,11 +92,11 @@ void set_initial_mapping(const rules::LegDescription& description, const Replica
 
 }  // namespace
 
-std::uint64_t get_admissible_cost(const rules::RuleTable& table, const placement::CapacityPlan& plan,
+std::uint64_t get_admissible_cost(const rules::RuleTable& table, const EngineLinks& links,
                                   placement::ReservePolicy policy, std::uint32_t new_call_cost) {
-  const std::uint64_t reserve = placement::compute_reserve(table.get_engines(), policy, new_call_cost);
-  const std::uint64_t claimed_cost = reserve + plan.get_displaced_cost() + table.get_unpinned_calls().load;
-  return plan.get_free_cost() - std::min(plan.get_free_cost(), claimed_cost);
+  if (links.is_admission_suspended()) return 0;
+  return std::max<std::int64_t>(
+      placement::compute_spare_cost(table.get_engines(), policy, table.get_unpinned_calls().load, new_call_cost), 0);
 }
 
 CallService::CallService(const Config& config, ReplicatedTable& state, const ResponseQueue& responses,
@@ -122,10 +123,19 @@ void CallService::record_refusal(const Request& request) {
   if (fingerprint != Fingerprint::none) state_.add_tombstone(get_refusal_key(fingerprint));
 }
 
+bool CallService::takes_reserve(const rules::Rule& rule) const {
+  if (rule.is_emergency || !rule.pin.is_set() || rule.revision >= links_.get_reduction_revision()) return false;
+  const rules::Engine& engine = table_.get_engine(rule.pin.engine);
+  return engine.calls.load > engine.record.quota() ||
+         placement::compute_spare_cost(table_.get_engines(), config_.reserve_policy, table_.get_unpinned_calls().load) <
+             0;
+}
+
 void CallService::revert_change(const rules::Rule& rule, const proto::UndoRecord& undo) {
   if (undo.fingerprint() != 0) state_.add_tombstone(get_refusal_key(Fingerprint{undo.fingerprint()}));
   if (undo.previous_call().empty()) {
     ++counters_.refused_call_count;
+    state_.get_sbc_limiter().revert_setup(rule);
     state_.erase_rule(rule, proto::END_CAUSE_REFUSED);
   } else {
     UpdateCall update{.call = rules::parse_call_description(undo.previous_call())};
@@ -264,6 +274,10 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
   const rules::CallDescription& call = request.call;
   proto::PutRule state;
   rules::encode_rule(rule, state);
+  if (undo != nullptr && undo->previous_leg_count() != 0) {
+    while (std::cmp_greater(state.legs_size(), undo->previous_leg_count())) state.mutable_legs()->RemoveLast();
+  }
+  const std::uint32_t previous_leg_count = state.legs_size();
   if (auto failure = allocate_legs(call, state)) return {.response = std::move(*failure)};
   bool releases_endpoint = false;
   std::uint32_t suspended_leg_mask = 0;
@@ -302,6 +316,8 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
   PendingResponse result = put_rule(std::move(state), call, route, request.fingerprint);
   result.undo->set_previous_call(std::move(previous_call));
   result.undo->set_suspended_leg_mask(suspended_leg_mask);
+  if (rule.legs.size() > previous_leg_count && feature_level_ >= FeatureLevel::release_0_3_1)
+    result.undo->set_previous_leg_count(previous_leg_count);
   result.undo->set_previous_service_start_time_us(previous_service_start_time.count());
   // With the same settings, an engine that refuses its call would refuse it without the update, too.
   const bool is_refusable = rule.is_direct() ? rule.pin.is_set()
@@ -353,16 +369,21 @@ void CallService::add_id_tombstones(std::string_view id, const rules::Rule* rule
   }
 }
 
-PendingResponse CallService::execute(const GetCall& request) const {
+PendingResponse CallService::execute(const GetCall& request) {
+  if (std::exchange(encoder_placement_version_, table_.get_placement_version()) != table_.get_placement_version())
+    missing_encoder_mask_ = placement::find_missing_encoders(table_.get_engines());
   const rules::Rule* rule = table_.find_rule(request.id);
   const bool admits_opaque_streams = config_.admits_direct_calls(feature_level_);
   if (rule == nullptr) {
     PendingResponse result{.response =
                                request.precedes_setup ? describe_new_call(request) : make_not_found(request.id)};
     result.response.admits_opaque_streams = admits_opaque_streams;
+    result.response.missing_encoder_mask = missing_encoder_mask_;
     return result;
   }
-  return {.response = {.calls = {describe_call(*rule)}, .admits_opaque_streams = admits_opaque_streams},
+  return {.response = {.calls = {describe_call(*rule)},
+                       .admits_opaque_streams = admits_opaque_streams,
+                       .missing_encoder_mask = missing_encoder_mask_},
           .waits_for_drain = request.waits_for_drain,
           .includes_statistics = request.includes_statistics,
           .call_key = rule->get_key(),
@@ -630,7 +651,7 @@ bool CallService::renew_allowance(const rules::CallDescription& call, bool may_u
   const std::uint32_t cost = call.cost;
   placement::CapacityPlan plan(table_.get_engines());
   const std::uint64_t admissible_count =
-      get_admissible_cost(table_, plan, config_.reserve_policy, cost) / std::max(cost, 1U);
+      get_admissible_cost(table_, links_, config_.reserve_policy, cost) / std::max(cost, 1U);
   if (admissible_count == 0 && !may_use_reserve) return false;
   const auto assign_calls = [&](Responsiveness minimum) {
     return plan.assign_calls(

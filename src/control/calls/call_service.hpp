@@ -23,6 +23,9 @@ class CallService {
   // Makes the refusal of a setup or update with a fingerprint final. Its client reuses the endpoint, so a delayed copy
   // that was admitted would detach a live call.
   void record_refusal(const Request& request);
+  // Returns whether the tentative setup of `rule` no longer fits beside the reserve. An engine lowers its quota by the
+  // work of a call's codecs, so the final cost of a call is known only then.
+  bool takes_reserve(const rules::Rule& rule) const;
   // Undoes the tentative change of `rule`, and makes that refusal final.
   void revert_change(const rules::Rule& rule, const proto::UndoRecord& undo);
 
@@ -58,7 +61,7 @@ class CallService {
   PendingResponse execute(const CreateCall& request);
   PendingResponse execute(const UpdateCall& request);
   PendingResponse execute(const DeleteCall& request);
-  PendingResponse execute(const GetCall& request) const;
+  PendingResponse execute(const GetCall& request);
   PendingResponse execute(const ListCalls& request) const;
   PendingResponse execute(const SetEngineDraining& request);
   PendingResponse execute(const DeclareGroupGone& request);
@@ -120,6 +123,9 @@ class CallService {
   std::optional<Response> durability_refusal_;
   bool has_media_outage_ = false;
   Allowance allowance_;
+  // See Response. It is current while the table has this placement version.
+  std::uint32_t missing_encoder_mask_ = 0;
+  std::uint64_t encoder_placement_version_ = UINT64_MAX;
   // Into the unpinned calls.
   std::size_t expiry_index_ = 0;
   OrphanStreams orphan_streams_{state_};
@@ -129,7 +135,7 @@ class CallService {
 };
 
 // Returns the cost units that admission would still give to calls of normal priority.
-std::uint64_t get_admissible_cost(const rules::RuleTable& table, const placement::CapacityPlan& plan,
+std::uint64_t get_admissible_cost(const rules::RuleTable& table, const EngineLinks& links,
                                   placement::ReservePolicy policy, std::uint32_t new_call_cost = 0);
 
 }  // namespace pomona::control

@@ -83,6 +83,11 @@ void SbcLimiter::record_setup(const rules::CallDescription& call) {
   if (sbc != nullptr && sbc->limit.max_setups_per_s != 0) sbc->backlog_end_time += get_setup_interval(sbc->limit);
 }
 
+void SbcLimiter::revert_setup(const rules::Rule& rule) {
+  Sbc* sbc = rule.is_emergency ? nullptr : find_sbc(rule.legs[0].remote);
+  if (sbc != nullptr && sbc->limit.max_setups_per_s != 0) sbc->backlog_end_time -= get_setup_interval(sbc->limit);
+}
+
 std::vector<SbcStatus> SbcLimiter::get_status() const {
   std::vector<SbcStatus> status;
   status.reserve(sbcs_.size());

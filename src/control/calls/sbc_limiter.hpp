@@ -23,6 +23,8 @@ class SbcLimiter {
   Result<> check_setup(const rules::CallDescription& call, GroupTime now);
   // Counts an admitted setup toward the rate. check_setup must precede it.
   void record_setup(const rules::CallDescription& call);
+  // Returns the rate that record_setup has used for `rule`, which the engines have refused.
+  void revert_setup(const rules::Rule& rule);
 
   std::vector<SbcStatus> get_status() const;
 

@@ -141,6 +141,10 @@ void EngineLinks::expect_receipt(ConnectionId connection) {
 void EngineLinks::finish_round(Duration probe_interval, bool has_waiting_requests) {
   activation_delay_ -= std::min(activation_delay_, probe_interval);
   remaining_deferral_ -= std::min(remaining_deferral_, probe_interval);
+  if ((release_delay_ -= probe_interval) <= 0s) {
+    release_delay_ = kKeepaliveInterval;
+    release_quotas(/*requires_all=*/false);
+  }
   // Staggers the engines' messages after a takeover or a stall.
   std::size_t confirmation_count = 0;
   const auto may_confirm = [&] { return confirmation_count++ <= links_.size() / kActivationRoundCount; };
@@ -264,19 +268,68 @@ Result<> EngineLinks::accept_offer(ConnectionId connection, Link& link, const pr
     if (registration.has_capabilities()) *record.mutable_capabilities() = registration.capabilities();
     if (registration.has_min_timeout_ms()) record.set_min_timeout_ms(registration.min_timeout_ms());
   }
-  if (record.incarnation() != 0 && (record.quota() != offer.quota() || record.is_leaving() != offer.is_leaving())) {
-    record.set_quota(offer.quota());
+  const std::uint32_t quota = std::max(offer.quota(), std::min(record.quota(), offer.max_retained_quota()));
+  if (record.incarnation() != 0 && (record.quota() != quota || record.is_leaving() != offer.is_leaving())) {
+    record.set_quota(quota);
     record.set_is_leaving(offer.is_leaving());
-    state_.put_engine(record);
+    store_engine(record);
   }
   link.offer = offer;
+  // A partial release waits for the round, by which other engines may have lowered their offers too.
+  if (quota > offer.quota()) release_quotas(/*requires_all=*/true);
   report_quota(connection, link);
   return {};
 }
 
+void EngineLinks::store_engine(const proto::EngineRecord& record) {
+  const rules::Engine* engine = state_.get_table().find_engine(record.incarnation());
+  const bool is_reduction = engine != nullptr && record.quota() < engine->record.quota();
+  state_.put_engine(record);
+  if (is_reduction) reduction_revision_ = state_.get_table().get_revision();
+}
+
+const rules::Engine* EngineLinks::find_retaining_engine(const Link& link) const {
+  if (link.offer.max_retained_quota() <= link.offer.quota()) return nullptr;
+  const rules::Engine* engine = state_.get_table().find_engine(link.registration.incarnation());
+  return engine != nullptr && engine->record.quota() > link.offer.quota() ? engine : nullptr;
+}
+
+void EngineLinks::release_quotas(bool requires_all) {
+  const auto retains_quota = [&](const auto& entry) { return find_retaining_engine(entry.second) != nullptr; };
+  if (std::ranges::none_of(links_, retains_quota)) return;
+  const rules::RuleTable& table = state_.get_table();
+  const auto engines = table.get_engines();
+  std::vector<std::uint32_t> target_quotas;
+  for (const rules::Engine& engine : engines) {
+    const Link* link = find_link(engine);
+    const bool is_retained = link != nullptr && find_retaining_engine(*link) != nullptr;
+    target_quotas.push_back(is_retained ? link->offer.quota() : engine.record.quota());
+  }
+  const std::vector<std::uint32_t> quotas =
+      placement::lower_quotas(engines, target_quotas, config_.reserve_policy, table.get_unpinned_calls().load);
+  if (requires_all && quotas != target_quotas) return;
+  for (std::size_t index = 0; index < engines.size(); ++index) {
+    if (quotas[index] == engines[index].record.quota()) continue;
+    proto::EngineRecord record = engines[index].record;
+    record.set_quota(quotas[index]);
+    store_engine(record);
+  }
+}
+
+bool EngineLinks::is_admission_suspended() const {
+  bool awaits_engine = false;
+  for (const auto& [connection, link] : links_) {
+    const rules::Engine* engine = find_retaining_engine(link);
+    if (engine != nullptr && engine->accepts_calls()) return true;
+    awaits_engine |= link.offer.awaits_release() && link.offer.quota() == 0;
+  }
+  return awaits_engine && placement::CapacityPlan(state_.get_table().get_engines()).get_engine_count() == 1;
+}
+
 std::uint64_t EngineLinks::get_quota_in_use(const Link& link) const {
   const rules::Engine* engine = state_.get_table().find_engine(link.registration.incarnation());
-  return std::max<std::uint64_t>(link.offer.quota(), engine != nullptr ? engine->calls.load : 0);
+  if (engine == nullptr) return link.offer.quota();
+  return std::max<std::uint64_t>({link.offer.quota(), engine->record.quota(), engine->calls.load});
 }
 
 void EngineLinks::report_quota(ConnectionId connection, Link& link) {

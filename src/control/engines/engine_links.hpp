@@ -51,6 +51,12 @@ class EngineLinks {
   // Called once per probe round. Sends the keepalives that are due, and reports loads that fell toward a lowered quota.
   void finish_round(Duration probe_interval, bool has_waiting_requests);
 
+  // Returns whether ordinary calls must wait until shares have changed hands: the group's reserve needs more than its
+  // share, or its only engine is to be joined by others whose capacity is still held.
+  bool is_admission_suspended() const;
+  // Returns the table's revision after the latest reduction of a quota.
+  rules::Revision get_reduction_revision() const { return reduction_revision_; }
+
   bool is_connected(const rules::Engine& engine) const { return find_link(engine) != nullptr; }
   bool is_reconciled(const rules::Engine& engine) const {
     const Link* link = find_link(engine);
@@ -92,6 +98,12 @@ class EngineLinks {
 
   Result<> register_engine(ConnectionId connection, const proto::Register& registration);
   Result<> accept_offer(ConnectionId connection, Link& link, const proto::QuotaOffer& offer);
+  // Returns the engine of `link` if the table has a higher quota for it than its last offer.
+  const rules::Engine* find_retaining_engine(const Link& link) const;
+  // Lowers the retained quotas as far as the reserve allows. With `requires_all`, does nothing unless none then
+  // remains.
+  void release_quotas(bool requires_all);
+  void store_engine(const proto::EngineRecord& record);
   // Returns the bound on the group's load that the table implies for the link's last offer.
   std::uint64_t get_quota_in_use(const Link& link) const;
   void report_quota(ConnectionId connection, Link& link);
@@ -109,6 +121,9 @@ class EngineLinks {
   // Until inventories are requested without need, counted in rounds.
   Duration activation_delay_{};
   Duration remaining_deferral_{};
+  // Until the next release of retained quotas, likewise.
+  Duration release_delay_{};
+  rules::Revision reduction_revision_ = 0;
   bool has_interrupted_repin_ = false;
   std::map<ConnectionId, Link> links_;
   absl::flat_hash_map<std::uint64_t, ConnectionId> connections_by_incarnation_;

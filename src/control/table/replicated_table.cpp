@@ -284,9 +284,13 @@ void ReplicatedTable::add_session_changes(const rules::Rule& rule, rules::Pin pr
 void ReplicatedTable::handle_rule_erasure(const rules::Rule& rule) {
   sbc_limiter_.handle_rule_erasure(rule);
   end_previous_rule(rule);
-  for (const rules::Leg& leg : rule.legs) transaction_.dataplane_commands.emplace_back(dataplane::ClearLeg{leg.slot});
+  for (const rules::Leg& leg : rule.legs) handle_leg_erasure(leg);
   if (rule.pin.is_set())
     transaction_.session_changes.push_back({SessionChange::Type::erasure, rule.pin, rule.get_key()});
+}
+
+void ReplicatedTable::handle_leg_erasure(const rules::Leg& leg) {
+  transaction_.dataplane_commands.emplace_back(dataplane::ClearLeg{leg.slot});
 }
 
 void ReplicatedTable::handle_call_end(const rules::Rule& rule, proto::EndCause cause, GroupTime time) {

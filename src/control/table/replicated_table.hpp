@@ -86,6 +86,7 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   void add_session_changes(const rules::Rule& rule, rules::Pin previous_pin);
   void handle_rule_erasure(const rules::Rule& rule) override;
   void handle_call_end(const rules::Rule& rule, proto::EndCause cause, GroupTime time) override;
+  void handle_leg_erasure(const rules::Leg& leg) override;
   void handle_mapping_change(const rules::Leg& leg) override;
   void handle_endpoint_release(Endpoint remote) override;
   void handle_engine_change(const proto::EngineRecord& record, const proto::EngineRecord& previous) override;

@@ -154,6 +154,10 @@ std::optional<TentativeChanges::Decision> TentativeChanges::find_decision(Change
   const bool needs_acceptance = !is_setup || !rule.is_direct();
   const auto verdict = change.wait.find_verdict(rule, needs_acceptance, sessions_, find_refusal, now);
   if (!verdict) return std::nullopt;
+  if (is_setup && group.takes_reserve(rule)) {
+    return Decision{Response{.outcome = Outcome::no_capacity,
+                             .message = "the engines have no free capacity for the work of the call's codecs"}};
+  }
   if (!verdict->error || is_earlier_failure(change.undo, *verdict->error))
     return Decision{.engine_error = verdict->error};
   // Either no engine gets the call's packets, or its engine has applied the change and reports an earlier failure.

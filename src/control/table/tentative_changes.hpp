@@ -22,6 +22,8 @@ class TentativeChanges {
     bool is_fenced = false;
     // Otherwise: nothing has answered this active for so long that held responses are refused.
     bool is_fence_overdue = false;
+    // See CallService::takes_reserve.
+    absl::FunctionRef<bool(const rules::Rule&)> takes_reserve;
   };
 
   // What had waited for the decisions.
