@@ -52,7 +52,7 @@ CodecOptions reverse_codec_options(const CodecOptions& options) {
 }
 
 // Adds what `original`, from an offer of `answerer`, means for an offer in the other direction.
-void add_reversed_options(OptionGroup group, const Options& original, const proto::Party& answerer,
+void add_reversed_options(int group, const Options& original, const proto::Party& answerer,
                           const proto::Leg& answerer_leg, Options& options) {
   switch (group) {
     case kCodecGroup:
@@ -106,7 +106,7 @@ Options inherit_offer_options(Options options, const proto::Media& media, const 
     if (!options.group_flags.at(group).empty()) continue;
     add_flags(get_flags(offerer.offer_option_groups(), group), options);
     if (const std::string_view flags = get_flags(answerer.offer_option_groups(), group); !flags.empty())
-      add_reversed_options(static_cast<OptionGroup>(group), parse_flags(flags), answerer, legs.answerer, options);
+      add_reversed_options(group, parse_flags(flags), answerer, legs.answerer, options);
   }
   if (!inherits_codecs) return options;
   CodecOptions& codecs = options.codecs;

@@ -159,7 +159,7 @@ Result<bool> read_flag_with_value(std::string_view flag, std::string_view text, 
   return false;
 }
 
-std::optional<OptionGroup> find_group(std::string_view name) {
+std::optional<int> find_group(std::string_view name) {
   const auto is_prefix = [&](const auto& entry) { return name.starts_with(entry.first); };
   if (std::ranges::any_of(kCodecFlagPrefixes, is_prefix) || name == "always-transcode" || name == "single-codec")
     return kCodecGroup;
@@ -202,7 +202,7 @@ Result<> Options::add_flag(std::string_view text) {
     if (!is_honored) return tl::make_unexpected(is_honored.error());
     if (!*is_honored) ignored_flags.emplace_back(text.substr(0, kMaxQuotedLength));
   }
-  if (const std::optional<OptionGroup> group = find_group(name)) group_flags[*group].append(text) += '\n';
+  if (const std::optional<int> group = find_group(name)) group_flags[*group].append(text) += '\n';
   return {};
 }
 

@@ -37,15 +37,13 @@ struct RtcpMuxOptions {
   bool rejects = false;
 };
 
-// The options of one group are inherited, or replaced, together. Stored calls have these values.
-enum OptionGroup : std::uint8_t {
-  kCodecGroup,
-  kPtimeGroup,
-  kRtcpMuxGroup,
-  kProfileGroup,
-  kKeyGroup,
-  kOptionGroupCount
-};
+// The options of one group are inherited, or replaced, together. Stored calls have these indexes.
+inline constexpr int kCodecGroup = 0;
+inline constexpr int kPtimeGroup = 1;
+inline constexpr int kRtcpMuxGroup = 2;
+inline constexpr int kProfileGroup = 3;
+inline constexpr int kKeyGroup = 4;
+inline constexpr int kOptionGroupCount = 5;
 
 struct Options {
   // Takes the flat form of an option, such as "codec-mask-all" or "ptime=20".

@@ -141,7 +141,8 @@ void EngineLinks::expect_receipt(ConnectionId connection) {
 void EngineLinks::finish_round(Duration probe_interval, bool has_waiting_requests) {
   activation_delay_ -= std::min(activation_delay_, probe_interval);
   remaining_deferral_ -= std::min(remaining_deferral_, probe_interval);
-  if ((release_delay_ -= probe_interval) <= 0s) {
+  release_delay_ -= probe_interval;
+  if (release_delay_ <= 0s) {
     release_delay_ = kKeepaliveInterval;
     release_quotas(/*requires_all=*/false);
   }
