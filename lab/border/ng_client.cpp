@@ -29,6 +29,7 @@ void NgClient::handle_replies(const std::vector<std::string>& datagrams) {
     const std::optional<NgReply> reply = parse_ng_reply(datagram);
     const auto entry = reply ? requests_.find(reply->cookie) : requests_.end();
     if (entry == requests_.end()) continue;
+    if (reply->status == 500) fmt::print(stderr, "unexpected ng reply: {:?}\n", datagram);
     // Only a setup can be refused for good.
     if (reply->status == 503 && get_sip_message(reply->cookie) >= SipMessage::failure) {
       schedule_retry(entry->first, entry->second, kRefusalRetryInterval);

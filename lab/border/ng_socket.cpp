@@ -18,14 +18,16 @@ std::vector<NgSocket::Datagram> NgSocket::take_requests() {
 void NgSocket::receive_packet(const packet::Ipv4Packet& ipv4) {
   packet::Ipv4Packet whole = ipv4;
   if (ipv4.header.is_fragment()) {
-    if (ipv4.header.fragment_offset == 0) fragments_.clear();
-    if (ipv4.header.fragment_offset != fragments_.size()) return;
+    if (ipv4.header.fragment_offset == 0) {
+      fragments_.clear();
+      identification_ = ipv4.header.identification;
+    }
+    if (ipv4.header.fragment_offset != fragments_.size() || ipv4.header.identification != identification_) return;
     fragments_.insert(fragments_.end(), ipv4.payload.begin(), ipv4.payload.end());
     if (ipv4.header.more_fragments) return;
     whole.header.fragment_offset = 0;
     whole.payload = fragments_;
   }
-  // The checksum rejects the fragments of different datagrams.
   if (const auto udp = packet::parse_udp(whole)) replies_.emplace_back(to_string_view(udp->payload));
 }
 

@@ -41,6 +41,7 @@ class NgSocket {
   std::vector<Datagram> requests_;
   std::vector<std::string> replies_;
   std::vector<std::uint8_t> fragments_;
+  std::uint16_t identification_ = 0;
 };
 
 }  // namespace pomona::lab
