@@ -15,7 +15,12 @@ foreach(group_count 2 3 4)
 endforeach()
 
 foreach(episode crash_after_loss crash_after_control_outage crash_after_standby_pause crash_after_standby_restart
-    all_relay_restart power_loss operator_recovery disk_loss journal_damage full_runtime_directory voter_change
-    stalled_sbc_path)
+    all_relay_restart power_loss operator_recovery disk_loss journal_damage full_runtime_directory voter_change)
   add_test(NAME simulation_${episode} COMMAND pomona-simulation --episode ${episode} --count 25 --jobs 1)
+endforeach()
+
+# Each of these seeds takes about 12 s.
+foreach(first_seed RANGE 1 25 5)
+  add_test(NAME simulation_stalled_sbc_path_from_seed_${first_seed}
+    COMMAND pomona-simulation --episode stalled_sbc_path --seed ${first_seed} --count 5 --jobs 1)
 endforeach()
