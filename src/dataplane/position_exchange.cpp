@@ -59,7 +59,10 @@ void PositionExchange::handle_message(Ipv4Address source, const continuity::Posi
     subscription =
         subscriptions_.insert(subscription, {request.worker_index, request.worker_count, {context_.role.epoch}});
   }
-  subscription->expiry_times[source] = context_.now + kSubscriptionTimeout;
+  const auto [entry, is_new] = subscription->subscribers.try_emplace(source);
+  Subscriber& subscriber = entry->second;
+  if (is_new || subscriber.incarnation != request.incarnation) subscriber = {request.incarnation, context_.now};
+  subscriber.expiry_time = context_.now + kSubscriptionTimeout;
   // The start of this poll can precede the sending of the request.
   const continuity::PositionReply reply{request, context_.group_clock.to_group_time(context_.shared.read_clock()),
                                         context_.role.epoch, worker_count_};
@@ -131,10 +134,10 @@ void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::
 
 void PositionExchange::send_due_messages(bool is_forwarding) {
   for (Subscription& subscription : subscriptions_) {
-    std::erase_if(subscription.expiry_times, [&](const auto& entry) { return entry.second <= context_.now; });
+    std::erase_if(subscription.subscribers, [&](const auto& entry) { return entry.second.expiry_time <= context_.now; });
   }
   std::erase_if(subscriptions_, [&](const Subscription& subscription) {
-    return subscription.expiry_times.empty() || subscription.batch.epoch != context_.role.epoch;
+    return subscription.subscribers.empty() || subscription.batch.epoch != context_.role.epoch;
   });
   if (is_forwarding && context_.stream_context.reports_positions) {
     sweep_.visit_due_legs(table_, context_.now, [&](Leg& leg) { report_leg(leg, /*is_final=*/false); });
@@ -164,6 +167,37 @@ void PositionExchange::report_final_positions() {
   sweep.make_all_legs_due(table_);
   sweep.visit_due_legs(table_, context_.now, [&](Leg& leg) { report_leg(leg, /*is_final=*/true); });
   for (Subscription& subscription : subscriptions_) send_batches(subscription);
+  if (!has_new_subscriber()) return;
+  // The copies are larger than the positions, so they come last, and only if the successor may lack some.
+  for (const Leg& leg : table_.get_entries()) {
+    if (leg.slot) report_quality(leg);
+  }
+  for (Subscription& subscription : subscriptions_) send_batches(subscription);
+}
+
+bool PositionExchange::has_new_subscriber() const {
+  // A standby subscribes while it still loads its legs.
+  constexpr Duration kMaxLoadDuration = 1s;
+  const TimePoint min_time = context_.now - kRoundsPerQualityCopy * continuity::kPositionInterval - kMaxLoadDuration;
+  return std::ranges::any_of(subscriptions_, [&](const Subscription& subscription) {
+    return std::ranges::any_of(subscription.subscribers,
+                               [&](const auto& entry) { return entry.second.start_time > min_time; });
+  });
+}
+
+void PositionExchange::append_entry(LegSlot slot, auto batch_member, auto entries_member, const auto& entry) {
+  for (Subscription& subscription : subscriptions_) {
+    if (get_steering_bucket(slot) % subscription.worker_count != subscription.worker_index) continue;
+    auto& entries = subscription.*batch_member.*entries_member;
+    entries.push_back(entry);
+    if (entries.size() == entries.capacity()) send_batch(subscription, subscription.*batch_member, entries);
+  }
+}
+
+void PositionExchange::report_quality(const Leg& leg) {
+  const continuity::QualityMeter& meter = table_.get_meter(leg);
+  append_entry(*leg.slot, &Subscription::quality_batch, &continuity::QualityBatch::copies,
+               continuity::QualityCopy{*leg.slot, leg.outbound.ssrc, meter.get_quality(), meter.get_receiver_report()});
 }
 
 void PositionExchange::report_leg(Leg& leg, bool is_final) {
@@ -175,28 +209,14 @@ void PositionExchange::report_leg(Leg& leg, bool is_final) {
   const std::uint32_t round = context_.now.time_since_epoch() / continuity::kPositionInterval;
   const bool sends_quality = leg.has_new_quality || (round + to_underlying(*leg.slot)) % kRoundsPerQualityCopy == 0;
   leg.has_new_quality = false;
-  const std::uint8_t bucket = get_steering_bucket(*leg.slot);
-  for (Subscription& subscription : subscriptions_) {
-    if (bucket % subscription.worker_count != subscription.worker_index) continue;
-    const auto append_entry = [&](const auto& batch, auto& entries, const auto& entry) {
-      entries.push_back(entry);
-      if (entries.size() == entries.capacity()) send_batch(subscription, batch, entries);
-    };
-    // The log gets a confirmation only at the next sweep.
-    if (report) {
-      append_entry(subscription.batch, subscription.batch.positions,
-                   continuity::LegPosition{*leg.slot, *report, is_final && leg.has_confirmed_source()});
-    }
-    if (totals.received_packet_count != 0 || totals.sent_packet_count != 0) {
-      append_entry(subscription.totals_batch, subscription.totals_batch.totals, totals);
-    }
-    if (sends_quality) {
-      const continuity::QualityMeter& meter = table_.get_meter(leg);
-      append_entry(
-          subscription.quality_batch, subscription.quality_batch.copies,
-          continuity::QualityCopy{*leg.slot, leg.outbound.ssrc, meter.get_quality(), meter.get_receiver_report()});
-    }
+  // The log gets a confirmation only at the next sweep.
+  if (report) {
+    append_entry(*leg.slot, &Subscription::batch, &continuity::PositionBatch::positions,
+                 continuity::LegPosition{*leg.slot, *report, is_final && leg.has_confirmed_source()});
   }
+  if (totals.received_packet_count != 0 || totals.sent_packet_count != 0)
+    append_entry(*leg.slot, &Subscription::totals_batch, &continuity::TotalsBatch::totals, totals);
+  if (sends_quality) report_quality(leg);
 }
 
 void PositionExchange::send_batches(Subscription& subscription) {
@@ -208,7 +228,7 @@ void PositionExchange::send_batches(Subscription& subscription) {
 void PositionExchange::send_batch(const Subscription& subscription, const auto& batch, auto& entries) {
   if (entries.empty()) return;
   const continuity::EncodedPositionMessage payload = encode_message(batch);
-  for (const auto& [address, expiry_time] : subscription.expiry_times) {
+  for (const auto& [address, subscriber] : subscription.subscribers) {
     send_message({address, get_position_port(subscription.worker_index)}, payload);
   }
   entries.clear();

@@ -32,6 +32,12 @@ class PositionExchange {
   void update_stream_context();
 
  private:
+  struct Subscriber {
+    Incarnation incarnation{};
+    TimePoint start_time;
+    TimePoint expiry_time;
+  };
+
   // The standbys' workers that have the same legs share one batch, which is encoded and signed once.
   struct Subscription {
     std::uint8_t worker_index = 0;
@@ -39,7 +45,7 @@ class PositionExchange {
     continuity::PositionBatch batch;
     continuity::TotalsBatch totals_batch;
     continuity::QualityBatch quality_batch;
-    std::map<Ipv4Address, TimePoint> expiry_times;
+    std::map<Ipv4Address, Subscriber> subscribers;
   };
 
   // At local time `time`, the group clock of the active of `epoch` showed at most `group_time`.
@@ -60,6 +66,10 @@ class PositionExchange {
   void visit_entries(const auto& entries, auto prefetch_leg, auto handle_entry);
   void send_requests();
   void report_leg(Leg& leg, bool is_final);
+  void report_quality(const Leg& leg);
+  // Appends `entry` to the batch of each subscription that has the leg in `slot`.
+  void append_entry(LegSlot slot, auto batch_member, auto entries_member, const auto& entry);
+  bool has_new_subscriber() const;
   void send_batches(Subscription& subscription);
   // Sends `batch` unless `entries`, which are its own, are empty, and clears them.
   void send_batch(const Subscription& subscription, const auto& batch, auto& entries);

@@ -223,28 +223,5 @@ TEST_F(DrainIssueTest, KnownIssueDrainMovesFewerThan1000RecordedCallsPerSecond) 
   EXPECT_NONFATAL_FAILURE(EXPECT_LE((scheduler.get_time() - start_time) / 1ms, 200), "start_time");
 }
 
-TEST_F(GroupIssueTest, KnownIssueSwitchoverToARestartedRelayResetsTheQualityOfCalls) {
-  std::vector<proto::Call> calls(20);
-  for (proto::Call& call : calls) ASSERT_EQ(start_call(call = border.describe_call(1)).outcome, Outcome::ok);
-  scheduler.advance_time(3s);
-  const auto list_start_times = [&] {
-    std::vector<std::uint32_t> times;
-    times.reserve(calls.size());
-    for (const proto::Call& call : calls)
-      times.push_back(get_call(call).legs.at(0).statistics.value().quality.start_time_s);
-    return times;
-  };
-  const std::vector<std::uint32_t> start_times = list_start_times();
-  ASSERT_THAT(start_times, testing::Each(testing::Gt(0U)));
-  for (const HostIndex standby : cluster.list_standby_hosts()) faults.restart_host(standby, 100ms);
-  scheduler.advance_time(200ms);
-  ASSERT_TRUE(wait_until_settled());
-  scheduler.advance_time(500ms);
-  ASSERT_NO_FATAL_FAILURE(switch_over());
-  scheduler.advance_time(2s);
-  const std::vector<std::uint32_t> later_start_times = list_start_times();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_start_times, start_times), "later_start_times");
-}
-
 }  // namespace
 }  // namespace pomona::simulation

@@ -20,6 +20,30 @@ TEST_F(ClusterTest, SwitchoverWaitsUntilTheCallsThatADrainHasMovedHaveTheirAncho
   EXPECT_NE(cluster.get_active_host(), active);
 }
 
+TEST_F(ClusterTest, SwitchoverToARestartedRelayKeepsTheQualityOfCalls) {
+  std::vector<proto::Call> calls(20);
+  for (proto::Call& call : calls) ASSERT_EQ(start_call(call = border.describe_call(1)).outcome, Outcome::ok);
+  scheduler.advance_time(3s);
+  const auto list_start_times = [&] {
+    std::vector<std::uint32_t> times;
+    times.reserve(calls.size());
+    for (const proto::Call& call : calls)
+      times.push_back(get_call(call).legs.at(0).statistics.value().quality.start_time_s);
+    return times;
+  };
+  const std::vector<std::uint32_t> start_times = list_start_times();
+  ASSERT_THAT(start_times, testing::Each(testing::Gt(0U)));
+  for (const HostIndex standby : cluster.list_standby_hosts()) faults.restart_host(standby, 100ms);
+  scheduler.advance_time(200ms);
+  ASSERT_TRUE(wait_until_settled());
+  scheduler.advance_time(500ms);
+  const HostIndex previous = cluster.get_active_host();
+  cluster.get_relay(previous).request_switchover();
+  scheduler.advance_time(2s);
+  ASSERT_NE(cluster.get_active_host(), previous);
+  EXPECT_EQ(list_start_times(), start_times);
+}
+
 class LeavingSuccessorTest : public ClusterTest {
  protected:
   // Starts a switchover, and makes its successor leave `delay` after the active has begun to forward frames to it.

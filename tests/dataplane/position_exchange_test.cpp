@@ -274,6 +274,20 @@ TEST_F(PositionExchangeTest, StandbyThatMissedTheQualityGetsItLater) {
   expect_final_quality();
 }
 
+// As one that has just restarted, it has no copy, and the next periodic one is up to 5 s away.
+TEST_F(PositionExchangeTest, SwitchoverGivesANewStandbyTheQuality) {
+  exchange_audio(active, 0, 3);
+  advance_time(1100ms);
+  link_delay = 1h;
+  send_receiver_reports();
+  advance_time(200ms);
+  link_delay = {};
+  advance_time(100ms);
+  active.dataplane.submit_command(SetRole{.epoch = kPreviousEpoch, .successor = kRelay.mac});
+  advance_time(5ms);
+  expect_final_quality();
+}
+
 TEST_F(PositionExchangeTest, StepIsSmallBetweenRelaysWithDifferentWorkerCounts) {
   run_joint_failure();
   expect_steps({1, 25}, {40ms, 60ms});
