@@ -142,6 +142,9 @@ void ActiveRole::propose_voters() {
   state_.proposal = state_.view;
   ++state_.proposal->sequence;
   state_.proposal->voters = std::move(*voters);
+  // The link to a removed witness ends with this view, so commits would wait for a further one that evicts its journal.
+  state_.proposal->remove_journals(
+      [&](VoterId voter) { return is_witness(voter) && !state_.proposal->voters.contains(voter); });
 }
 
 void ActiveRole::advance_switchover(bool has_lease) {

@@ -46,6 +46,14 @@ TEST_F(VoterChangeTest, VotersChangeOnlyOnceEveryRunningRelayAgrees) {
                                "next_voters=relay-0,relay-1,relay-2,witness-3\n"));
 }
 
+TEST_F(VoterChangeTest, ViewThatRemovesAWitnessDoesNotListItsJournal) {
+  const VoterId witness = initial_view.voters.current.back().id;
+  ASSERT_TRUE(initial_view.journals.contains(witness));
+  configure_voters({4}, false);
+  ASSERT_LT(wait_until([&] { return !chosen_view.voters.contains(witness); }), 100ms);
+  EXPECT_FALSE(chosen_view.journals.contains(witness));
+}
+
 TEST_F(VoterChangeTest, GroupShrinksToOneVoterWithoutInterruptingTheLease) {
   configure_voters({1, 2, 3, 4}, false);
   EXPECT_EQ(measure_outage(100ms), 0ms);
