@@ -30,13 +30,6 @@ class GroupIssueTest : public ClusterTest {
     scheduler.advance_time(1s);
   }
 
-  void switch_over() {
-    const HostIndex previous = cluster.get_active_host();
-    cluster.get_relay(previous).request_switchover();
-    ASSERT_TRUE(
-        scheduler.wait_until([&] { return cluster.get_active_host() != previous && get_status().is_serving; }, 1s));
-  }
-
   void cut_active_from_sbc(Duration duration, std::size_t home = 0) {
     faults.cut_link({Plane::media, cluster.get_active_host(), topology.get_border_host(home)}, duration);
     faults.cut_link({Plane::media, topology.get_border_host(home), cluster.get_active_host()}, duration);
