@@ -20,6 +20,21 @@ std::uint32_t count_received_packets(const ReceiverReport& report) {
   return report.expected_packet_count - report.lost_packet_count;
 }
 
+// Returns the sender of a compound that starts with a report.
+std::optional<Ssrc> find_reporter(const packet::RtcpCompound& compound) {
+  const packet::RtcpPacket part = *compound.begin();
+  return part.is_report() ? std::optional(load_big_endian<Ssrc>(part.body.data())) : std::nullopt;
+}
+
+// A report has no block about a source that was not heard since the previous one (RFC 3550 section 6.4). But an empty
+// report also introduces any BYE, feedback or other packet that is sent between two reports (section 6.1).
+bool is_empty_report(const packet::RtcpCompound& compound) {
+  for (const packet::RtcpPacket part : compound) {
+    if (part.is_report() ? part.count > 0 : part.type != packet::RtcpType::source_description) return false;
+  }
+  return true;
+}
+
 // Approximates the report's loss of R factor (ITU-T G.107), which only orders the reports of one leg.
 float estimate_impairment(const ReportSample& sample) { return 250 * sample.loss_fraction + sample.jitter_ms / 20; }
 
@@ -43,15 +58,20 @@ void QualityMeter::record_received_rtcp(const packet::RtcpCompound& compound, st
   if (!output) return;
   const ReceiverReport previous = receiver_report_;
   const Bytes block = update_receiver_report(receiver_report_, compound, ssrc, *output);
-  const packet::RtcpPacket first_part = *compound.begin();
-  const auto reporter_ssrc =
-      first_part.is_report() ? std::optional(load_big_endian<Ssrc>(first_part.body.data())) : std::nullopt;
-  // A report has no block about a source that was not heard since the previous one (RFC 3550 section 6.4).
-  if (block.empty() && (!reporter_ssrc || reporter_ssrc != reporter_ssrc_ || first_part.count > 0)) return;
-  reporter_ssrc_ = reporter_ssrc;
-  const bool has_overdue_packets = previous.expected_packet_count > 0 &&
-                                   count_received_packets(receiver_report_) == count_received_packets(previous) &&
-                                   add_overdue_packets(*output);
+  const std::optional<Ssrc> reporter = find_reporter(compound);
+  if (block.empty() &&
+      (!reporter || !latest_report_ || reporter != latest_report_->reporter || !is_empty_report(compound)))
+    return;
+  const std::optional<ReportArrival> previous_arrival =
+      std::exchange(latest_report_, ReportArrival{reporter, output->highest_sequence, !block.empty()});
+  const bool is_stalled = previous.expected_packet_count > 0 &&
+                          count_received_packets(receiver_report_) == count_received_packets(previous);
+  // The packets that were overdue before stay lost.
+  if (is_stalled && previous.expected_packet_count > receiver_report_.expected_packet_count)
+    receiver_report_ = {previous.expected_packet_count, previous.lost_packet_count, receiver_report_.jitter_ms};
+  // A single empty report may be an extra one.
+  const bool has_overdue_packets = is_stalled && previous_arrival && (!block.empty() || !previous_arrival->has_block) &&
+                                   add_overdue_packets(*output, previous_arrival->highest_sequence);
   if (block.empty() && !has_overdue_packets) return;
   const float loss_fraction = has_overdue_packets ? 1 : static_cast<float>(block[4]) / 256;
   const ReportSample sample{elapsed_s, loss_fraction, receiver_report_.jitter_ms};
@@ -64,12 +84,14 @@ void QualityMeter::record_received_rtcp(const packet::RtcpCompound& compound, st
 }
 
 // An SBC counts no loss after the highest packet that it has received, so its own counts hide one-way audio.
-bool QualityMeter::add_overdue_packets(const OutputView& output) {
+bool QualityMeter::add_overdue_packets(const OutputView& output, std::uint32_t previous_sequence) {
   const auto max_delay = kMaxReportDelay + 1ms * static_cast<std::int64_t>(quality_.round_trip_ms.maximum);
-  const std::int64_t overdue_count = std::int64_t{output.highest_sequence + 1 - output.initial_sequence} -
-                                     receiver_report_.expected_packet_count -
-                                     max_delay * output.packets_per_second / 1s;
-  if (output.packets_per_second == 0 || overdue_count <= 0) return false;
+  const std::uint32_t due_sequence = output.highest_sequence - max_delay * output.packets_per_second / 1s;
+  const std::int32_t overdue_count =
+      subtract_serial(due_sequence + 1 - output.initial_sequence, receiver_report_.expected_packet_count);
+  // Unless a packet has fallen due that was sent after the previous report, this one may be a copy of it.
+  if (output.packets_per_second == 0 || overdue_count <= 0 || subtract_serial(due_sequence, previous_sequence) <= 0)
+    return false;
   receiver_report_.expected_packet_count += overdue_count;
   receiver_report_.lost_packet_count += overdue_count;
   return true;

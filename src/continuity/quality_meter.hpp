@@ -29,16 +29,23 @@ class QualityMeter {
     std::uint32_t send_time_us = 0;
   };
 
+  struct ReportArrival {
+    std::optional<Ssrc> reporter;
+    // Of the output, at that time.
+    std::uint32_t highest_sequence = 0;
+    bool has_block = false;
+  };
+
   // Returns the seconds since the start of the measurement, which it starts if necessary.
   std::uint32_t advance_time(GroupTime now);
   // For an SBC that has received nothing since its previous report. Returns whether it should have.
-  bool add_overdue_packets(const OutputView& output);
+  bool add_overdue_packets(const OutputView& output, std::uint32_t previous_sequence);
   void record_round_trip(Bytes report_block, GroupTime now);
 
   LegQuality quality_;
   ReceiverReport receiver_report_;
-  // The sender of the latest report block about the leg.
-  std::optional<Ssrc> reporter_ssrc_;
+  // The latest report with a block about the leg, or a later empty one from its sender.
+  std::optional<ReportArrival> latest_report_;
   std::uint32_t sampled_packet_count_ = 0;
   // Newest first. The SBC's report may cross the newest one.
   std::array<SenderReport, 2> sender_reports_{};

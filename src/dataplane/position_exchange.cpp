@@ -134,7 +134,8 @@ void PositionExchange::handle_message(Ipv4Address /*source*/, const continuity::
 
 void PositionExchange::send_due_messages(bool is_forwarding) {
   for (Subscription& subscription : subscriptions_) {
-    std::erase_if(subscription.subscribers, [&](const auto& entry) { return entry.second.expiry_time <= context_.now; });
+    std::erase_if(subscription.subscribers,
+                  [&](const auto& entry) { return entry.second.expiry_time <= context_.now; });
   }
   std::erase_if(subscriptions_, [&](const Subscription& subscription) {
     return subscription.subscribers.empty() || subscription.batch.epoch != context_.role.epoch;

@@ -3,6 +3,8 @@
 namespace pomona::dataplane {
 namespace {
 
+const Frame kEmptyReport{0x80, 201, 0, 1, 0, 0, 0, 0};
+
 TEST_F(StatisticsTest, PacketsToAnSbcThatHasStoppedReceivingAreLost) {
   const SetLeg peer = add_direct_peer();
   for (int count = 0; count < 4; ++count) {
@@ -14,14 +16,36 @@ TEST_F(StatisticsTest, PacketsToAnSbcThatHasStoppedReceivingAreLost) {
   EXPECT_EQ(statistics.reported_lost_count, 165U);
   EXPECT_EQ(statistics.quality.worst_report.loss_fraction, 1);
 
-  send_audio(50);
-  receive_frame(make_remote_frame(peer, Frame{0x80, 201, 0, 1, 0, 0, 0, 0}));
-  EXPECT_EQ(get_statistics(peer).reported_lost_count, 215U);
+  send_receiver_report(peer, sent.to_remote.at(24), 0);
+  EXPECT_EQ(get_statistics(peer).reported_lost_count, 165U);
+  for (const std::uint32_t expected_count : {165, 215}) {
+    send_audio(25);
+    receive_frame(make_remote_frame(peer, kEmptyReport));
+    EXPECT_EQ(get_statistics(peer).reported_lost_count, expected_count);
+  }
   send_audio(1);
   send_receiver_report(peer, sent.to_remote.back(), 225);
   statistics = get_statistics(peer);
   EXPECT_EQ(statistics.reported_expected_count, 251U);
   EXPECT_EQ(statistics.reported_lost_count, 225U);
+}
+
+TEST_F(StatisticsTest, CopiesAndEmptyReportsBetweenRegularOnesShowNoLoss) {
+  const SetLeg peer = add_direct_peer();
+  Frame goodbye = kEmptyReport;
+  goodbye.insert(goodbye.end(), {0x81, 203, 0, 1, 0, 0, 0, 0});
+  for (const Frame& extra_report : {kEmptyReport, goodbye}) {
+    sent.to_remote.clear();
+    send_audio(50);
+    for (int count = 0; count < 2; ++count) send_receiver_report(peer, sent.to_remote.at(20), 0);
+    send_audio(50);
+    for (int count = 0; count < 2; ++count) receive_frame(make_remote_frame(peer, extra_report));
+  }
+  send_audio(50);
+  receive_frame(make_remote_frame(peer, goodbye));
+  const LegStatistics statistics = get_statistics(peer);
+  EXPECT_EQ(statistics.reported_lost_count, 0U);
+  EXPECT_EQ(statistics.quality.worst_report.loss_fraction, 0);
 }
 
 TEST_F(StatisticsTest, ReportsThatLagOrMeetAPauseOrAreFromAnotherSsrcShowNoLoss) {
