@@ -31,18 +31,17 @@ bool is_in_range(const Mapping& mapping) {
   const Checkpoint& checkpoint = mapping.checkpoint;
   return checkpoint.time > -kMaxTime && checkpoint.time < kMaxTime && checkpoint.clock_rate != 0 &&
          checkpoint.clock_rate <= kMaxRate && checkpoint.packets_per_kilosecond <= kMaxRate &&
-         mapping.window <= Window::unused && mapping.timing <= Timing::relay;
+         mapping.window <= Window::initial && mapping.timing <= Timing::relay;
 }
 
 }  // namespace
 
-Mapping make_initial_mapping(Window window, Ssrc ssrc, std::uint32_t clock_rate, std::uint16_t ptime_ms, Epoch epoch,
-                             StreamTime now) {
+Mapping make_initial_mapping(Ssrc ssrc, std::uint32_t clock_rate, std::uint16_t ptime_ms, Epoch epoch, StreamTime now) {
   // Both are in the lower half of their range, because some receivers mistake a wrap among the first packets.
   const std::uint32_t sequence = to_underlying(ssrc) >> 17;
   const std::uint32_t timestamp = to_underlying(ssrc) * 0x9e37'79b1U >> 1;
   return {.anchor = {.time = now, .first_sequence = sequence + 1, .first_timestamp = timestamp},
-          .window = window,
+          .window = Window::initial,
           .revision = static_cast<std::uint16_t>(now.count()),
           .max_packets_per_second = static_cast<std::uint16_t>(1000 / std::max<int>(ptime_ms, 1)),
           .initial_sequence = sequence + 1,

@@ -61,12 +61,8 @@ enum class Window : std::uint8_t {
   // audio packet, so that further takeovers in between do not each add a window to the step that the SBC sees.
   // It also applies from a change of the clock rate.
   provisional,
-  // As wide as a full one. It is committed with the leg's rule, before any packet, and has no anchor. Audio under a
-  // local anchor may use it.
+  // As wide as a full one. It is committed with the leg's rule, before any packet, and has no anchor.
   initial,
-  // The same, but no packet is sent until an anchor has committed. So a successor that has this window knows that no
-  // packet was overtaken. It needs FeatureLevel::release_0_3_1.
-  unused,
 };
 
 // Whose clock the output timestamps follow.
@@ -106,7 +102,6 @@ struct Mapping {
   std::optional<DigitAnchor> digit;
   Checkpoint checkpoint;
 
-  bool is_initial() const { return window == Window::initial || window == Window::unused; }
   bool is_provisional() const { return window == Window::provisional; }
   std::int32_t get_sequence_window() const { return is_provisional() ? kProvisionalSequenceWindow : kSequenceWindow; }
 
@@ -134,9 +129,8 @@ struct Mapping {
 };
 
 // Returns the first mapping of a leg that the active of `epoch` creates at `now`. The output's first counters are
-// derived from `ssrc`. `window` is Window::initial or Window::unused.
-Mapping make_initial_mapping(Window window, Ssrc ssrc, std::uint32_t clock_rate, std::uint16_t ptime_ms, Epoch epoch,
-                             StreamTime now);
+// derived from `ssrc`.
+Mapping make_initial_mapping(Ssrc ssrc, std::uint32_t clock_rate, std::uint16_t ptime_ms, Epoch epoch, StreamTime now);
 
 EncodedMapping encode_mapping(const Mapping& mapping);
 // Returns nullopt unless `encoded` is a mapping of this version with values in range.

@@ -222,7 +222,7 @@ Mapping Stream::copy_mapping() const {
   const std::uint32_t sequence = hot_.highest_sequence + 1;
   Mapping mapping = mapping_.value_or(Mapping{
       .anchor = {.first_sequence = sequence, .first_timestamp = hot_.highest_timestamp}, .initial_sequence = sequence});
-  if (mapping.is_initial()) {
+  if (mapping.window == Window::initial) {
     mapping.window = Window::full;
     // Takeovers may have raised the position. No sender report has stated a packet count yet.
     if (!local_.has_sent_packet) mapping.initial_sequence = sequence;

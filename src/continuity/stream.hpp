@@ -145,7 +145,7 @@ class Stream {
   // Returns whether any packet waits for the pending proposal.
   bool is_proposal_awaited() const { return local_.is_blocked || local_.is_at_position_limit; }
   // Returns whether a relay has committed a mapping for a packet. The initial window does not count.
-  bool has_mapping() const { return mapping_ && !mapping_->is_initial(); }
+  bool has_mapping() const { return mapping_ && mapping_->window != Window::initial; }
   bool is_event_type(std::uint8_t payload_type) const {
     return parameters_.payload_types.get_class(payload_type).is_event;
   }

@@ -9,7 +9,7 @@ namespace pomona::continuity {
 
 // Depends only on committed state, so a successor gets the same result.
 bool Stream::permits_local_anchor() const {
-  if (!mapping_ || mapping_->is_provisional() || mapping_->window == Window::unused) return false;
+  if (!mapping_ || mapping_->is_provisional()) return false;
   // Under an unchanged pin, a successor could resume the previous source, and repeat sequence numbers.
   const PinToken pin_token = mapping_->anchor.pin_token;
   return !has_mapping() || (pin_token != PinToken::none && pin_token != parameters_.pin_token);

@@ -305,30 +305,5 @@ TEST_F(InitialWindowTest, AFirstDigitIsHeardOnce) {
   EXPECT_EQ(output.size(), 14U);
 }
 
-class UnusedWindowTest : public InitialWindowTest {
- protected:
-  void SetUp() override {
-    context.reports_positions = true;
-    install_initial_mapping(Window::unused);
-    commits_at_once = false;
-  }
-};
-
-TEST_F(UnusedWindowTest, FirstAudioWaitsForTheCommitOfItsAnchor) {
-  send_audio(source, 2);
-  EXPECT_TRUE(output.empty());
-  commit_proposal();
-  ASSERT_EQ(output.size(), 2U);
-  EXPECT_EQ(output[0].header.sequence_number, (0x8765'4321U >> 17) + 1);
-}
-
-TEST_F(UnusedWindowTest, ASuccessorWithoutTheAnchorForwardsTheNextPacket) {
-  send_audio(source, 1);
-  take_over();
-  commits_at_once = true;
-  send_audio(source, 3);
-  EXPECT_EQ(output.size(), 3U);
-}
-
 }  // namespace
 }  // namespace pomona::continuity

@@ -103,8 +103,8 @@ class StreamHarness {
   }
 
   // Commits the window that the control thread adds to a new leg's rule.
-  void install_initial_mapping(Window window = Window::initial) {
-    proposal = make_initial_mapping(window, Ssrc{0x8765'4321}, parameters.payload_types.get_default_clock_rate(),
+  void install_initial_mapping() {
+    proposal = make_initial_mapping(Ssrc{0x8765'4321}, parameters.payload_types.get_default_clock_rate(),
                                     parameters.ptime_ms, context.epoch, context.now);
     commit_proposal();
   }

@@ -168,7 +168,7 @@ TEST(StreamProperty, OutputMovesForwardAndResumesUnderAnySchedule) {
         rc::kNominalSize,
         rc::gen::pair(rc::gen::inRange<int>(0, to_underlying(Action::count)), rc::gen::arbitrary<std::uint32_t>()));
     RandomCall call;
-    if (*rc::gen::arbitrary<bool>()) call.install_initial_mapping(*rc::gen::element(Window::initial, Window::unused));
+    if (*rc::gen::arbitrary<bool>()) call.install_initial_mapping();
     for (const auto& [action, value] :
          *rc::gen::container<std::vector<std::pair<int, std::uint32_t>>>(rc::gen::noShrink(step_generator))) {
       call.apply_action(static_cast<Action>(action), value);

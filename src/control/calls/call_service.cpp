@@ -81,12 +81,10 @@ bool restarts_service(const proto::Service& previous, const proto::Service& serv
   return previous.type() != service.type() || previous.prompt() != service.prompt();
 }
 
-// It fixes the leg's first counters, and bounds them for a successor that has lost the first anchor.
-void set_initial_mapping(const rules::LegDescription& description, const ReplicatedTable& state, FeatureLevel level,
-                         proto::LegState& leg) {
-  const auto window = level >= FeatureLevel::release_0_3_1 ? continuity::Window::unused : continuity::Window::initial;
+// It lets the leg's first audio precede the commit of its anchor.
+void set_initial_mapping(const rules::LegDescription& description, const ReplicatedTable& state, proto::LegState& leg) {
   const EncodedMapping mapping = continuity::encode_mapping(
-      continuity::make_initial_mapping(window, Ssrc{leg.ssrc()}, description.payload_types.get_default_clock_rate(),
+      continuity::make_initial_mapping(Ssrc{leg.ssrc()}, description.payload_types.get_default_clock_rate(),
                                        description.ptime_ms, rules::get_epoch(state.get_table().get_revision()),
                                        std::chrono::floor<continuity::StreamTime>(state.get_time())));
   leg.set_mapping(mapping.data(), mapping.size());
@@ -593,7 +591,7 @@ std::optional<Response> CallService::allocate_legs(const rules::CallDescription&
     const rules::LegDescription& description = call.legs[state.legs_size() - 1];
     // A relay of release 0.2 cannot decode this mapping.
     if (feature_level_ >= FeatureLevel::release_0_3 && !description.is_opaque)
-      set_initial_mapping(description, state_, feature_level_, leg);
+      set_initial_mapping(description, state_, leg);
   }
   return std::nullopt;
 }
