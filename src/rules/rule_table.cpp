@@ -301,7 +301,9 @@ void RuleTable::set_pins(const proto::SetPins& command, GroupTime now, TableObse
   int index = 0;
   process_with_rule_prefetch(
       *this, std::span(command.slots().data(), command.slots_size()), get_slot, [&](std::uint32_t slot) {
-        Rule& rule = modify_rule(LegSlot{slot});
+        check_invariant(find_rule(LegSlot{slot}) != nullptr, "SetPins names slots that are in use");
+        Rule& rule = *rules_by_slot_[slot];
+        for (Snapshot* snapshot : snapshots_) snapshot->save_pin(rule);
         const Pin previous_pin = rule.pin;
         get_call_set(rule).remove_rule(rule);
         rule.pin = {static_cast<EngineIndex>(command.engines(index)), PinToken{command.pin_tokens(index)}};

@@ -1,5 +1,6 @@
 #include "rules/snapshot.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "replication/chunk_compression.hpp"
@@ -67,9 +68,21 @@ std::optional<std::string> Snapshot::read_chunk() {
   return chunk;
 }
 
-void Snapshot::save_slot(LegSlot slot) {
+bool Snapshot::needs_slot(LegSlot slot) const {
   // Slots past the end had never been used when the snapshot started.
-  if (to_underlying(slot) >= is_slot_saved_.size() || is_slot_saved_[to_underlying(slot)]) return;
+  return to_underlying(slot) < is_slot_saved_.size() && !is_slot_saved_[to_underlying(slot)];
+}
+
+void Snapshot::save_pin(const Rule& rule) {
+  if (!needs_slot(rule.get_first_slot())) return;
+  const std::uint32_t change_count = rule.engine_history.empty() ? 0 : rule.engine_history.front().change_count;
+  // The change replaces an entry of the history.
+  if (change_count >= kMaxEngineChangeCount) return save_slot(rule.get_first_slot());
+  saved_pins_.try_emplace(rule.get_first_slot(), SavedPin{rule.pin, rule.revision, change_count});
+}
+
+void Snapshot::save_slot(LegSlot slot) {
+  if (!needs_slot(slot)) return;
   is_slot_saved_[to_underlying(slot)] = true;
   const Rule* rule = table_.find_rule(slot);
   if (rule == nullptr || rule->get_first_slot() != slot) return;
@@ -78,6 +91,17 @@ void Snapshot::save_slot(LegSlot slot) {
   proto::PutRule& command = *batch.add_commands()->mutable_put_rule();
   encode_rule(*rule, command);
   command.set_revision(rule->revision);
+  if (const auto entry = saved_pins_.extract(slot)) {
+    const SavedPin& saved = entry.mapped();
+    command.set_engine(to_underlying(saved.pin.engine));
+    command.set_pin_token(to_underlying(saved.pin.token));
+    command.set_revision(saved.revision);
+    const auto is_later = [&](const proto::EngineChange& change) {
+      return change.change_count() > saved.engine_change_count;
+    };
+    command.mutable_engine_changes()->DeleteSubrange(
+        0, static_cast<int>(std::ranges::count_if(command.engine_changes(), is_later)));
+  }
   for (int index = 0; const Leg& leg : rule->legs) {
     command.mutable_legs(index++)->set_mapping(leg.mapping.data(), leg.mapping.size());
   }

@@ -24,8 +24,18 @@ class Snapshot final : public replication::SnapshotSource {
 
   // Encodes the rule whose first slot is `slot`, if there is one and the slot has not been saved yet.
   void save_slot(LegSlot slot);
+  // Replaces save_slot before a change of only the pin of `rule`. It encodes nothing, because audio waits for a re-pin.
+  void save_pin(const Rule& rule);
 
  private:
+  struct SavedPin {
+    Pin pin;
+    Revision revision = 0;
+    std::uint32_t engine_change_count = 0;
+  };
+
+  bool needs_slot(LegSlot slot) const;
+
   RuleTable& table_;
   // Engines and the allocator's position, which precede everything else.
   std::optional<std::string> header_chunk_;
@@ -35,6 +45,8 @@ class Snapshot final : public replication::SnapshotSource {
   TimedQueue<std::uint64_t> tombstones_;
   std::vector<std::shared_ptr<const ClaimTable::Shard>> claim_shards_;
   std::vector<bool> is_slot_saved_;
+  // By the first slot of a rule that has not been saved yet.
+  absl::flat_hash_map<LegSlot, SavedPin> saved_pins_;
   std::uint32_t next_slot_ = 0;
   std::deque<std::string> rule_chunks_;
 };

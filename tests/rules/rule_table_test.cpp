@@ -263,6 +263,30 @@ TEST(RuleTable, SnapshotOfRelease03WithAUsedSlotAmongTheFreeOnesIsRepaired) {
   expect_exactly_the_unused_slots_are_free(table);
 }
 
+TEST(Snapshot, HoldsTheEngineHistoryAtItsStartThroughAnyNumberOfRepins) {
+  RuleTable table({.slot_count = 2});
+  TableObserver observer;
+  proto::Command command;
+  command.mutable_put_engine()->set_incarnation(1);
+  table.apply_command(command, 0s, observer);
+  table.apply_command(make_put_rule("a", {LegSlot{0}}, 10), 0s, observer);
+  proto::SetPins& pins = *command.mutable_set_pins();
+  pins.add_slots(0);
+  pins.add_engines(0);
+  pins.add_pin_tokens(0);
+  while (pins.pin_tokens(0) < 2 * kMaxEngineChangeCount) {
+    const std::string expected = serialize_table(table);
+    Snapshot snapshot(table);
+    for (int count = 0; count < 3; ++count) {
+      pins.set_pin_tokens(0, pins.pin_tokens(0) + 1);
+      table.apply_command(command, 1s * pins.pin_tokens(0), observer);
+    }
+    std::string chunks;
+    while (const auto chunk = snapshot.read_chunk()) chunks += *chunk;
+    ASSERT_TRUE(chunks == expected) << "pin token " << pins.pin_tokens(0);
+  }
+}
+
 TEST(Snapshot, HoldsTheStateAtItsStartWhileTheTableChanges) {
   const TableConfig config{.slot_count = 20000, .port_quarantine = 1s, .tombstone_lifetime = 30s};
   RuleTable source(config);
