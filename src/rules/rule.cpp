@@ -48,6 +48,10 @@ void CallSet::remove_rule(const Rule& rule) {
     if (entry->second == 0) loads_by_cost.erase(entry);
   }
   if (!rules.empty()) prefetch_line(&rules.back()->call_set_index);
+  // A re-pin removes all rules in a row, and only adjacent prefetches walk the page table in parallel.
+  if (rules.size() % kPrefetchBurstSize != 0 || rules.size() < 2 * kPrefetchBurstSize) return;
+  for (const Rule* other : std::span(rules).last(2 * kPrefetchBurstSize).first(kPrefetchBurstSize))
+    prefetch_line(&other->call_set_index);
 }
 
 void decode_rule(const proto::PutRule& command, const CallDescription& call, Rule& rule) {
