@@ -268,7 +268,8 @@ void Stream::propose_mapping(Mapping mapping, const Context& context, std::optio
 
 void Stream::clear_proposal() {
   local_.proposal.reset();
-  local_.is_blocked = local_.is_at_position_limit = local_.has_unsent_proposal = local_.has_local_anchor = false;
+  local_.is_blocked = local_.has_packet_waiting_for_commit = local_.has_unsent_proposal = local_.has_local_anchor =
+      false;
 }
 
 }  // namespace pomona::continuity

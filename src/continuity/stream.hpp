@@ -32,6 +32,10 @@ struct Context {
   bool follows_switchover = false;
   // Steady packets do not wait for missing ones. An overload leaves gaps in all streams, and waiting would sustain it.
   bool is_overloaded = false;
+  // From this time on the control thread counts as stalled, and a leg's first audio does not wait for a commit.
+  StreamTime control_stall_time{};
+  // That may have applied to the previous active shortly before predecessor_end_time.
+  bool may_predecessor_have_stalled = true;
 };
 
 enum class Verdict : std::uint8_t {
@@ -140,10 +144,10 @@ class Stream {
   void repeat_proposal() { local_.has_unsent_proposal = local_.proposal.has_value(); }
   // Returns whether all packets are held for the pending proposal.
   bool is_blocked() const { return local_.is_blocked; }
-  // Returns whether audio is already sent under the pending proposal.
+  // Returns whether audio may already be sent under the pending proposal.
   bool has_local_anchor() const { return local_.has_local_anchor; }
   // Returns whether any packet waits for the pending proposal.
-  bool is_proposal_awaited() const { return local_.is_blocked || local_.is_at_position_limit; }
+  bool is_proposal_awaited() const { return local_.is_blocked || local_.has_packet_waiting_for_commit; }
   // Returns whether a relay has committed a mapping for a packet. The initial window does not count.
   bool has_mapping() const { return mapping_ && mapping_->window != Window::initial; }
   bool is_event_type(std::uint8_t payload_type) const {
@@ -191,9 +195,9 @@ class Stream {
     // Packets may take the fast path.
     bool is_steady : 1 = false;
     bool is_blocked : 1 = false;
-    bool is_at_position_limit : 1 = false;
+    bool has_packet_waiting_for_commit : 1 = false;
     bool has_unsent_proposal : 1 = false;
-    // Audio has been sent under the anchor of the pending proposal, whose offsets are in `hot_`.
+    // Audio may be sent under the anchor of the pending proposal, whose offsets are in `hot_`.
     bool has_local_anchor : 1 = false;
     // This relay has proposed an anchor, and sent no audio since.
     bool is_anchor_unused : 1 = false;
@@ -299,7 +303,8 @@ class Stream {
   bool permits_local_anchor() const;
   bool may_use_local_anchor(const InputPacket& packet) const;
   bool may_precede_local_anchor_audio(StreamTime arrival_time, const Context& context) const;
-  Verdict start_local_anchor(InputPacket& packet, StreamTime now);
+  Verdict start_local_anchor(InputPacket& packet, const Context& context);
+  std::optional<Verdict> wait_for_first_anchor(const Context& context);
   Verdict translate_with_local_anchor(InputPacket& packet, const Context& context);
   bool is_bounded_by_commit(RtpCounters counters, StreamTime now) const;
 

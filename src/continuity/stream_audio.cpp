@@ -214,7 +214,7 @@ Verdict Stream::start_source(InputPacket& packet, const Context& context) {
   local_.digits.record_audio_source(packet.header.ssrc,
                                     is_anchored() ? mapping_->anchor.source_ssrc : packet.header.ssrc);
   propose_anchor(packet.get_arrival(), packet.clock_rate, context);
-  return is_local ? start_local_anchor(packet, context.now) : Verdict::hold;
+  return is_local ? start_local_anchor(packet, context) : Verdict::hold;
 }
 
 Verdict Stream::restart_if_confirmed(const InputPacket& packet, const Context& context) {

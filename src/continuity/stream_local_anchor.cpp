@@ -22,20 +22,31 @@ bool Stream::may_use_local_anchor(const InputPacket& packet) const {
 
 // Returns whether the previous active may have sent later audio of the same source, under an anchor that was lost.
 bool Stream::may_precede_local_anchor_audio(StreamTime arrival_time, const Context& context) const {
+  if (!has_mapping() && !context.may_predecessor_have_stalled) return false;
   return local_.is_position_inherited && permits_local_anchor() && local_.pin_epoch != context.epoch &&
          !context.follows_switchover && arrival_time < context.predecessor_end_time + kMaxDelayAcrossTakeover;
 }
 
 // For the first packet of the anchor that has just been proposed.
-Verdict Stream::start_local_anchor(InputPacket& packet, StreamTime now) {
+Verdict Stream::start_local_anchor(InputPacket& packet, const Context& context) {
   const Anchor& anchor = local_.proposal->anchor;
   const RtpCounters start{anchor.first_sequence, anchor.first_timestamp};
-  if (local_.proposal->is_provisional() || !is_bounded_by_commit(start, now)) return Verdict::hold;
+  if (local_.proposal->is_provisional() || !is_bounded_by_commit(start, context.now)) return Verdict::hold;
   local_.has_local_anchor = true;
   hot_.source_ssrc = to_underlying(anchor.source_ssrc);
   hot_.sequence_offset = anchor.sequence_offset;
+  hot_.timestamp_offset = anchor.timestamp_offset;
+  if (const auto verdict = wait_for_first_anchor(context)) return *verdict;
   emit_audio(packet, start);
   return Verdict::forward;
+}
+
+// A leg's first anchor is used locally only while the control thread is stalled. A successor can usually rule that out,
+// and then need not drop the audio of new calls. See journal/first-anchors.md.
+std::optional<Verdict> Stream::wait_for_first_anchor(const Context& context) {
+  if (has_mapping() || context.now >= context.control_stall_time) return std::nullopt;
+  local_.has_packet_waiting_for_commit = true;
+  return wait_until(context.control_stall_time);
 }
 
 // Sends audio that continues the source. Anything else waits for the commit, and so do all packets after it.
@@ -52,6 +63,7 @@ Verdict Stream::translate_with_local_anchor(InputPacket& packet, const Context& 
   }
   const std::int32_t step = subtract_serial(counters.sequence, hot_.highest_sequence);
   if (step <= 0 || step > kMaxNeighborDistance || !fits_timestamp(counters.timestamp, now)) return Verdict::hold;
+  if (const auto verdict = wait_for_first_anchor(context)) return *verdict;
   if (const auto verdict = wait_for_predecessors(packet, step, now)) return *verdict;
   if (const auto verdict = wait_for_window(packet, counters, context)) return *verdict;
   check_invariant(is_bounded_by_commit(counters, now), "a successor can bound each packet under a local anchor");

@@ -33,7 +33,7 @@ std::optional<Verdict> Stream::wait_for_window(const InputPacket& packet, RtpCou
   // The limits of a position grow with time, and end with a commit or with its lifetime.
   if (!is_within_positions(counters, packet.arrival_time + kWaitTimeout)) {
     if (!local_.proposal) propose_mapping(*mapping_, context, add_headroom(counters, now));
-    local_.is_at_position_limit = true;
+    local_.has_packet_waiting_for_commit = true;
   }
   const StreamTime retry_time = now + kWaitTimeout / 2;
   local_.sequencer.start_wait(packet.header, retry_time);

@@ -312,6 +312,11 @@ void Controller::update_dataplane_role(TimePoint now) {
   role.follows_switchover = assignment_.cause == failover::EpochCause::switchover;
   role.is_recovery = assignment_.role == Role::active && is_recovery(assignment_.cause);
   role.election_time = election_time_;
+  // An active of release 0.3.0 uses a local anchor for every first packet.
+  if (may_forward && assignment_.feature_level >= FeatureLevel::release_0_3_1) {
+    role.earliest_stall_time =
+        state_.get_stall_evidence().get_earliest_stall_time(Epoch{to_underlying(role.epoch) - 1});
+  }
   if (role == dataplane_role_) return;
   dataplane_role_ = role;
   effects_.send_to_dataplane(role);

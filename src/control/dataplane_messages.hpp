@@ -108,6 +108,10 @@ struct ExpectRepin {
   EngineIndex engine{};
 };
 
+// A leg's first audio waits for the commit of its anchor, unless the control thread has made no progress for this long.
+// It exceeds the duration of an ordinary takeover, after which the successor therefore knows that none has been sent.
+inline constexpr std::chrono::milliseconds kControlStallTimeout = 30ms;
+
 struct SetRole {
   // An active announces the virtual IPs and forwards. Other nodes stay silent on the virtual IPs.
   bool is_active = false;
@@ -122,6 +126,8 @@ struct SetRole {
   bool is_recovery = false;
   // Earlier actives sent nothing after this time, or after the submission of this command if that is earlier.
   TimePoint election_time = TimePoint::max();
+  // By its own group clock, the previous active had no recent stall of kControlStallTimeout before this time.
+  GroupTime earliest_stall_time = GroupTime::min();
 
   bool operator==(const SetRole&) const = default;
 };

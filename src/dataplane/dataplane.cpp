@@ -143,11 +143,13 @@ void Dataplane::submit_command(const Command& command) {
 }
 
 void Dataplane::flush_commands() {
+  state_->shared.control_progress_time = state_->shared.read_clock();
   for (WorkerLink& link : state_->links) link.flush_commands();
 }
 
 void Dataplane::poll_events(std::vector<Event>& events) {
   SharedState& shared = state_->shared;
+  shared.control_progress_time = shared.read_clock();
   // An exchange, unlike a store, also acquires the events of every worker that found the flag set.
   shared.is_control_wake_pending.exchange(false);
   for (std::size_t index = 0; index < get_worker_count(); ++index) {

@@ -113,6 +113,8 @@ struct SharedState {
   // SendProbes bypasses the command queues, so that a large batch of commands does not make engines look silent.
   std::atomic<std::uint64_t> probe_sequence_number = 0;
   std::atomic<bool> is_probe_requested = false;
+  // When the control thread last took the events or flushed its commands.
+  std::atomic<TimePoint> control_progress_time{};
   // The latest epoch in which a worker's FenceCheck has sent a request.
   std::atomic<Epoch> fence_request_epoch{};
   // Cleared when a SetRole is submitted, so that a takeover does not wait for an earlier PrefaultFramePool.

@@ -184,6 +184,12 @@ void Worker::begin_forwarding() {
   context_.stream_context = {context_.to_stream_time(context_.now), epoch,
                              context_.to_stream_time(context_.role.election_time)};
   positions_.update_stream_context();
+  continuity::Context& stream_context = context_.stream_context;
+  stream_context.control_stall_time =
+      context_.to_stream_time(context_.shared.control_progress_time) + kControlStallTimeout + 1ms;
+  stream_context.may_predecessor_have_stalled =
+      !stream_context.predecessor_clock_lead ||
+      stream_context.predecessor_end_time + *stream_context.predecessor_clock_lead >= context_.role.earliest_stall_time;
   legs_.release_due_frames();
   legs_.apply_media_outages();
   if (std::exchange(announced_epoch_, epoch) == epoch) return;

@@ -277,6 +277,37 @@ TEST_F(InitialWindowTest, ASuccessorWithoutTheAnchorStartsAboveThatAudio) {
   EXPECT_GE(output.size(), 36U);
 }
 
+TEST_F(InitialWindowTest, FirstAudioWaitsForItsAnchorWhileTheControlThreadRuns) {
+  context.control_stall_time = context.now + 1s;
+  send_audio(source, 2);
+  EXPECT_TRUE(output.empty());
+  EXPECT_TRUE(stream.is_proposal_awaited());
+  commit_proposal();
+  EXPECT_EQ(output.size(), 2U);
+}
+
+TEST_F(InitialWindowTest, FirstAudioNeedsNoCommitForAsLongAsTheControlThreadIsStalled) {
+  const StreamTime stall_time = context.control_stall_time = context.now + 50ms;
+  send_audio(source, 4);
+  ASSERT_EQ(output.size(), 4U);
+  EXPECT_EQ(output[0].time, stall_time);
+  context.control_stall_time = context.now + 1s;
+  send_audio(source, 1);
+  EXPECT_EQ(output.size(), 4U);
+  commit_proposal();
+  ASSERT_EQ(output.size(), 5U);
+  EXPECT_EQ(get_sequence_step(4), 1);
+}
+
+TEST_F(InitialWindowTest, ASuccessorDropsFirstAudioOnlyIfItsPredecessorMayHaveStalled) {
+  take_over();
+  commits_at_once = true;
+  EXPECT_EQ(send_packet(source.make_audio(context.now)), Verdict::late_or_duplicate);
+  context.may_predecessor_have_stalled = false;
+  send_audio(source, 1);
+  EXPECT_EQ(output.size(), 1U);
+}
+
 TEST_F(InitialWindowTest, ALegThatWasSilentThroughATakeoverNeedsNoCommit) {
   advance_time(1s);
   take_over();

@@ -65,6 +65,23 @@ TEST_F(ClusterTest, NewCallHasAudioWhileTheControlThreadIsStalled) {
   environment.checker.check_running_gaps();
 }
 
+class FrequentSetupTest : public ClusterTest {
+ protected:
+  FrequentSetupTest() : ClusterTest({.engine_capacities = {500, 500, 500}, .virtual_port_count = 2000}) {}
+};
+
+// The last calls have no committed anchor at the crash.
+TEST_F(FrequentSetupTest, NewCallsLoseOnePacketInATakeover) {
+  for (int count = 0; count < 200; ++count) {
+    ASSERT_EQ(start_call(border.describe_call(1)).outcome, Outcome::ok);
+    scheduler.advance_time(1ms);
+  }
+  environment.checker.set_expectations({.max_gap = 2 * kPtime});
+  cluster.kill_process(cluster.get_active_host());
+  scheduler.advance_time(500ms);
+  environment.checker.check_running_gaps();
+}
+
 TEST_F(SlowTakeoverTest, SequenceStepIsBoundedAfterAMinuteWithoutAnActive) {
   for (int count = 0; count < 3; ++count) start_call(border.describe_call(2));
   scheduler.advance_time(100ms);

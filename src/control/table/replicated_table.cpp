@@ -156,6 +156,7 @@ std::string ReplicatedTable::take_entry() {
 
 void ReplicatedTable::apply_entry(std::string_view payload) {
   check_invariant(restore_chunk(payload).has_value(), "a log entry is a CommandBatch");
+  stall_evidence_.record_entry(rules::get_epoch(table_->get_revision()), table_->get_entry_time());
 }
 
 std::unique_ptr<replication::SnapshotSource> ReplicatedTable::create_snapshot() {

@@ -4,6 +4,7 @@
 
 #include "control/calls/response_queue.hpp"
 #include "control/calls/sbc_limiter.hpp"
+#include "control/table/stall_evidence.hpp"
 #include "rules/batch_decoder.hpp"
 #include "rules/rule_table.hpp"
 
@@ -25,6 +26,7 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   GroupTime get_time() const { return time_; }
   // Returns when this relay last applied a change of a call's pin.
   GroupTime get_last_repin_time() const { return last_repin_time_; }
+  const StallEvidence& get_stall_evidence() const { return stall_evidence_; }
 
   // Applies the command that `fill_command` fills in, and adds it to the next log entry.
   template <typename Function>
@@ -99,6 +101,7 @@ class ReplicatedTable final : public replication::StateMachine, private rules::T
   absl::flat_hash_map<LegSlot, std::vector<Endpoint>> previous_endpoints_;
   GroupTime time_{};
   GroupTime last_repin_time_ = GroupTime::min();
+  StallEvidence stall_evidence_;
   // Of the latest stall, whose queued requests are checked as of its start.
   GroupTime stall_start_time_{};
   GroupTime backlog_end_time_{};
