@@ -42,7 +42,7 @@ struct SessionDescription {
   std::uint64_t version = 0;
   // No client has been told that the call has this description. Otherwise a refusal can leave it without audio.
   bool is_tentative = false;
-  // The session is only a trial, and records nothing. It should be refused if a recording would be.
+  // The session is only a trial, and records nothing. It needs the result that a recording would get.
   bool checks_recording = false;
   // How many other engines of the group would share this one's calls if it failed now. 0 if that is not known yet.
   std::uint32_t other_engine_count = 0;

@@ -35,6 +35,11 @@ Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const p
   return description;
 }
 
+proto::Call add_recording(proto::Call call) {
+  call.mutable_service()->set_record(true);
+  return call;
+}
+
 }  // namespace
 
 Membership::Membership(const Config& config, GroupId group, std::uint64_t run_id, Incarnation incarnation,
@@ -152,7 +157,8 @@ void Membership::handle_sessions(const proto::SessionBatch& batch, Duration dela
     (*description)->other_engine_count = other_engine_count_;
     (*description)->group_share = group_share_;
     const proto::Call& call = (*description)->call;
-    const bool is_refusable = can_refuse_ && can_refuse_(call);
+    const bool is_refusable =
+        can_refuse_ && (session.checks_recording() ? can_refuse_(add_recording(call)) : can_refuse_(call));
     // The media plane holds the packets of a session that it lacks, but would apply the old description to those that
     // overtake an update.
     const bool needs_confirmation = !is_refusable && previous != sessions_.end();

@@ -98,6 +98,7 @@ std::shared_ptr<FileWriter::File> FileWriter::create_file(std::string name, Byte
     oldest_request_time_ = std::min(oldest_request_time_, now);
   }
   condition_.notify_one();
+  if (file->name_.empty()) return file;
   append_bytes(*file, header.size(), [&](std::uint8_t* output) { std::ranges::copy(header, output); });
   return file;
 }
@@ -168,9 +169,10 @@ void FileWriter::create_requested_files() {
   for (std::size_t next_index = 0; const std::shared_ptr<File>& file : files) {
     ++next_index;
     const Result<> result = space_status.and_then([&] {
-      return write_run(directory_ / file->name_, {0, {file->header_}}, O_CREAT | O_EXCL);
+      return file->name_.empty() ? Result<>()
+                                 : write_run(directory_ / file->name_, {0, {file->header_}}, O_CREAT | O_EXCL);
     });
-    if (result) created_files_.emplace(file->name_, file);
+    if (result && !file->name_.empty()) created_files_.emplace(file->name_, file);
     const std::scoped_lock lock(mutex_);
     space_status_ = space_status;
     file->is_created_ = result.has_value();

@@ -61,6 +61,8 @@ class FileWriter {
 
   // `name` must be new. Data can be appended at once, and is written even if the result is released before that.
   std::shared_ptr<File> create_file(std::string name, Bytes header, TimePoint now);
+  // Returns a file that is never written. Its status shows whether the disk has room for one more, and answers.
+  std::shared_ptr<File> check_disk(TimePoint now) { return create_file("", {}, now); }
   // `fill_bytes` must write `size` bytes.
   void append_bytes(File& file, std::size_t size, absl::FunctionRef<void(std::uint8_t*)> fill_bytes);
   FileStatus get_status(const File& file, TimePoint now);

@@ -107,6 +107,7 @@ void Session::apply_description(const engine::SessionDescription& description, T
         std::make_unique<recording::Recording>(resources_.file_writer, resources_.media_address, description, now);
   }
   if (recording_) recording_->set_description(description);
+  disk_check_ = description.checks_recording ? resources_.file_writer.check_disk(now) : nullptr;
   for (std::size_t index = 0; index < legs_.size(); ++index) set_leg(description, index, now);
 }
 
@@ -226,6 +227,7 @@ std::optional<Result<>> Session::poll_status(TimePoint now) {
     if (has_lost_packets) reporter_.add_recording("");
     merge_status(std::move(result));
   }
+  if (disk_check_) merge_status(resources_.file_writer.get_status(*disk_check_, now).result);
   return status;
 }
 

@@ -100,6 +100,8 @@ class Session {
   GroupShare group_share_;
   bool plays_media_ = false;
   std::unique_ptr<Candidate> candidate_;
+  // Only for SessionDescription::checks_recording.
+  std::shared_ptr<recording::FileWriter::File> disk_check_;
   TimePoint status_time_;
   engine::ResultReporter reporter_;
 };

@@ -143,5 +143,54 @@ TEST_F(RefusedUpdateTest, LegsOfARefusedStreamAreRemoved) {
   EXPECT_EQ(update_call(call).calls.at(0).legs.size(), 4U);
 }
 
+TEST_F(RefusedUpdateTest, UpdateThatNeedsAnotherEngineMovesTheCallOnlyIfThatAcceptsIt) {
+  create_call(recorded_call, 0);
+  create_call(describe_call("other", 2000), 0);
+  const rules::Pin pin = get_rule("a").pin;
+  proto::Call costly_call = add_prompt(recorded_call);
+  costly_call.set_cost(engine_capacity);
+  for (const std::size_t index : {1, 2}) engines[index]->recording_error = "service.prompt: the file is missing";
+  const Response refusal = watch_request(submit_update(costly_call), [&] {
+    EXPECT_EQ(get_rule("a").pin, pin);
+    EXPECT_EQ(engines[0]->sessions.at(pin.token).service().prompt(), "");
+  });
+  EXPECT_THAT(refusal.message, testing::HasSubstr("the file is missing"));
+  EXPECT_TRUE(get_rule("a").engine_history.empty());
+
+  engines[2]->recording_error.reset();
+  const Response response = update_call(costly_call);
+  ASSERT_EQ(response.outcome, Outcome::ok);
+  EXPECT_EQ(response.calls.at(0).engine_name, "2");
+  EXPECT_EQ(get_rule("a").engine_history.front().change_count, 1U);
+}
+
+TEST_F(RefusedUpdateTest, SuccessorDecidesAnUpdateThatNeedsAnotherEngine) {
+  create_call(recorded_call, 0);
+  create_call(describe_call("other", 2000), 0);
+  proto::Call costly_call = add_prompt(recorded_call);
+  costly_call.set_cost(engine_capacity);
+  set_deciding(true);
+  submit_update(costly_call);
+  advance_time(50ms);
+  replace_active();
+  advance_time(100ms);
+  EXPECT_EQ(engines[0]->sessions.at(get_rule("a").pin.token).service().prompt(), "");
+  set_deciding(false);
+  advance_time(200ms);
+  EXPECT_EQ(get_rule("a").call.get_bytes(), costly_call.SerializeAsString());
+  EXPECT_EQ(engines[0]->sessions.size(), 1U);
+}
+
+TEST_F(RefusedUpdateTest, RecordingThatNoDiskHasRoomForMovesNoCall) {
+  proto::Call call = describe_bridge();
+  call.set_requires_engine(true);
+  create_call(call, 0);
+  const rules::Pin pin = get_rule("a").pin;
+  refuse_recordings();
+  call.mutable_service()->set_record(true);
+  const Response response = watch_request(submit_update(call), [&] { EXPECT_EQ(get_rule("a").pin, pin); });
+  EXPECT_THAT(response.message, testing::HasSubstr("the recording disk is full"));
+}
+
 }  // namespace
 }  // namespace pomona::control

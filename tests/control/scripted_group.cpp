@@ -270,7 +270,8 @@ void ScriptedGroupTest::run_engine(std::size_t index) {
     if (const auto* body = std::get_if<engine::SetSession>(&command)) {
       const engine::SessionDescription& session = *body->description;
       engine.sessions[session.address.pin_token] = session.call;
-      if (can_refuse(session.call)) engine.results.push_back({session.address, session.version});
+      if (can_refuse(session.call) || session.checks_recording)
+        engine.results.push_back({session.address, session.version});
       if (body->needs_confirmation)
         engine.plane.handle_session_result({session.address, session.version}, engine.effects);
     }

@@ -316,6 +316,20 @@ TEST_F(FileWriterTest, RefusesAFileOnADiskWithoutSpace) {
   EXPECT_THAT(writer.get_status(*file, now).result->error(), HasSubstr("the recording disk is full"));
 }
 
+TEST_F(RecordingTest, TrialChecksTheDiskAndLeavesNoFile) {
+  start_call(make_call({make_leg("PCMU"), make_leg("PCMU")}));
+  description.checks_recording = true;
+  update_call(description.call);
+  ASSERT_TRUE(wait_until([&] { return !output.results.empty(); }));
+  EXPECT_EQ(output.results.back().error, std::nullopt);
+  EXPECT_TRUE(std::filesystem::is_empty(recorder.get_writer(0).get_directory()));
+
+  std::filesystem::remove(recorder.get_writer(0).get_directory());
+  update_call(description.call);
+  ASSERT_TRUE(wait_until([&] { return !output.errors.empty(); }));
+  EXPECT_THAT(output.errors.back(), HasSubstr("service.record:"));
+}
+
 TEST_F(RecordingTest, RefusedUpdateDoesNotEndAPause) {
   start_call(make_recorded_call());
   const std::filesystem::path path = wait_for_part(0);

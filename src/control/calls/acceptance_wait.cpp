@@ -18,7 +18,7 @@ std::optional<AcceptanceWait::Verdict> AcceptanceWait::find_verdict(const rules:
   const bool lacks_engine = needs_acceptance && !sessions.has_live_engine(pin_);
   if (!lacks_engine) {
     if (sessions.awaits_receipt(pin_, revision_)) return std::nullopt;
-    if (!sessions.is_pending(pin_)) return Verdict{};
+    if (!sessions.is_pending(pin_) && !sessions.is_held(rule)) return Verdict{};
   }
   if (!deadline_) deadline_ = now + kAcceptanceTimeout;
   std::optional<std::string> error =

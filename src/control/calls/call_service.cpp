@@ -310,19 +310,26 @@ PendingResponse CallService::update_rule(const rules::Rule& rule, const UpdateCa
     if (restarts_service(previous.service(), next.service()))
       state.set_service_start_time_us(state_.get_time().count());
   }
+  const bool changes_media =
+      serialize_media_settings(previous) != serialize_media_settings(next) || adds_media(previous, next);
+  // The other engine may refuse the update, so the call moves only after a trial. The end of a recording cannot wait.
+  const bool is_held = undo == nullptr && changes_media && feature_level_ >= FeatureLevel::release_0_3_1 &&
+                       !rule.is_direct() && rule.pin.is_set() && route.pin.is_set() && route.pin != rule.pin &&
+                       table_.get_engine(rule.pin.engine).record.is_up() &&
+                       (next.service().record() || !previous.service().record());
+  if (is_held) route.pin = rule.pin;
   const GroupTime previous_service_start_time = rule.service_start_time;
   std::string previous_call(rule.call.get_bytes());
   std::vector<Endpoint> endpoints = list_endpoints(rule);
   PendingResponse result = put_rule(std::move(state), call, route, request.fingerprint);
   result.undo->set_previous_call(std::move(previous_call));
   result.undo->set_suspended_leg_mask(suspended_leg_mask);
+  if (is_held) result.undo->set_held_pin_token(to_underlying(rule.pin.token));
   if (rule.legs.size() > previous_leg_count && feature_level_ >= FeatureLevel::release_0_3_1)
     result.undo->set_previous_leg_count(previous_leg_count);
   result.undo->set_previous_service_start_time_us(previous_service_start_time.count());
   // With the same settings, an engine that refuses its call would refuse it without the update, too.
-  const bool is_refusable = rule.is_direct() ? rule.pin.is_set()
-                                             : serialize_media_settings(previous) != serialize_media_settings(next) ||
-                                                   adds_media(previous, next);
+  const bool is_refusable = rule.is_direct() ? rule.pin.is_set() : changes_media;
   if (!is_refusable) result.undo.reset();
   result.response.calls.front().description = call.serialized.get_bytes();
   if (releases_endpoint && request.waits_for_drain) {

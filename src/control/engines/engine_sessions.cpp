@@ -50,14 +50,16 @@ std::uint8_t* write_field_header(int field_number, std::size_t size, std::uint8_
       size, WireFormatLite::WriteTagToArray(field_number, WireFormatLite::WIRETYPE_LENGTH_DELIMITED, output));
 }
 
+enum class SessionKind : std::uint8_t { accepted, tentative, recording_trial };
+
 // Appends a RelayMessage that has only the Session of `rule`, with `pin_token` and the serialized `call`. Concatenated
 // messages parse as one. The generated serializer takes twice as long, which a re-pin would add to the gap.
-void append_session(const rules::Rule& rule, PinToken pin_token, std::string_view call, bool is_tentative,
-                    GroupTime now, std::string& output) {
+void append_session(const rules::Rule& rule, PinToken pin_token, std::string_view call, SessionKind kind, GroupTime now,
+                    std::string& output) {
   using proto::Session;
   constexpr std::size_t kMaxFieldSize = 11;
   const auto [call_prefix, call_suffix] = omit_signaling_state(call);
-  std::array<std::uint8_t, (8 + kMaxLegCount) * kMaxFieldSize> fields;
+  std::array<std::uint8_t, (9 + kMaxLegCount) * kMaxFieldSize> fields;
   std::uint8_t* end =
       WireFormatLite::WriteFixed64ToArray(Session::kPinTokenFieldNumber, to_underlying(pin_token), fields.data());
   std::size_t slots_size = 0;
@@ -71,7 +73,10 @@ void append_session(const rules::Rule& rule, PinToken pin_token, std::string_vie
   end = WireFormatLite::WriteUInt64ToArray(Session::kVersionFieldNumber, rule.version, end);
   end = WireFormatLite::WriteFixed64ToArray(Session::kCallKeyFieldNumber, to_underlying(rule.get_key()), end);
   end = WireFormatLite::WriteFixed64ToArray(Session::kInventoryVersionFieldNumber, rule.version, end);
-  if (is_tentative) end = WireFormatLite::WriteBoolToArray(Session::kIsTentativeFieldNumber, true, end);
+  if (kind != SessionKind::accepted)
+    end = WireFormatLite::WriteBoolToArray(Session::kIsTentativeFieldNumber, true, end);
+  if (kind == SessionKind::recording_trial)
+    end = WireFormatLite::WriteBoolToArray(Session::kChecksRecordingFieldNumber, true, end);
   end = write_field_header(Session::kCallFieldNumber, call_prefix.size() + call_suffix.size(), end);
   const std::size_t size = end - fields.data() + call_prefix.size() + call_suffix.size();
 
@@ -119,10 +124,15 @@ EngineSessions::Batch& EngineSessions::find_or_add_batch(EngineIndex engine) {
 
 void EngineSessions::add_session(const rules::Rule& rule, Batch& batch) {
   batch.needs_receipt = true;
+  const bool is_tentative = table_.find_undo_record(rule.get_first_slot()) != nullptr;
+  if (is_tentative && is_held(rule)) {
+    held_calls_.insert(rule.get_key());
+    return;
+  }
   if (!batch.connection) return;
   if (batch.pages.back().size() >= kEngineMessagePageSize) batch.pages.emplace_back();
-  append_session(rule, rule.pin.token, rule.call.get_bytes(), table_.find_undo_record(rule.get_first_slot()) != nullptr,
-                 state_.get_time(), batch.pages.back());
+  append_session(rule, rule.pin.token, rule.call.get_bytes(),
+                 is_tentative ? SessionKind::tentative : SessionKind::accepted, state_.get_time(), batch.pages.back());
 }
 
 void EngineSessions::send_batch(std::uint64_t incarnation, Batch batch) {
@@ -197,7 +207,26 @@ void EngineSessions::handle_receipt(std::uint64_t incarnation, const proto::Rece
   for (const std::uint64_t token : receipt.pending_pin_tokens()) receipts.pending_pin_tokens.insert(PinToken{token});
 }
 
-void EngineSessions::start_trial(const rules::Rule& rule, rules::Pin pin) {
+bool EngineSessions::is_held(const rules::Rule& rule) const {
+  const proto::UndoRecord* undo = table_.find_undo_record(rule.get_first_slot());
+  return undo != nullptr && rule.pin.is_set() && PinToken{undo->held_pin_token()} == rule.pin.token;
+}
+
+std::vector<const rules::Rule*> EngineSessions::list_held_calls() {
+  std::vector<const rules::Rule*> held_rules;
+  for (auto key = held_calls_.begin(); key != held_calls_.end();) {
+    const rules::Rule* rule = table_.find_rule(*key);
+    if (rule == nullptr || !is_held(*rule)) {
+      key = held_calls_.erase(key);
+    } else {
+      held_rules.push_back(rule);
+      ++key;
+    }
+  }
+  return held_rules;
+}
+
+void EngineSessions::start_trial(const rules::Rule& rule, rules::Pin pin, bool checks_recording) {
   // Its receipt needs a revision of its own, and also confirms all earlier sessions.
   encode_changes();
   state_.advance_revision();
@@ -213,7 +242,8 @@ void EngineSessions::start_trial(const rules::Rule& rule, rules::Pin pin) {
   proto::RelayMessage message = links_.create_message();
   message.mutable_session_batch()->set_revision(table_.get_revision());
   std::string payload = message.SerializeAsString();
-  append_session(rule, pin.token, call.SerializeAsString(), /*is_tentative=*/true, state_.get_time(), payload);
+  append_session(rule, pin.token, call.SerializeAsString(),
+                 checks_recording ? SessionKind::recording_trial : SessionKind::tentative, state_.get_time(), payload);
   links_.expect_receipt(*connection);
   state_.get_transaction().engine_messages.push_back({*connection, std::move(payload)});
 }

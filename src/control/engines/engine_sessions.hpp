@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -34,8 +35,13 @@ class EngineSessions {
   Result<> reconcile_engine(std::uint64_t incarnation, const proto::Inventory& inventory);
   void handle_receipt(std::uint64_t incarnation, const proto::Receipt& receipt);
 
-  // `rule` has no trial.
-  void start_trial(const rules::Rule& rule, rules::Pin pin);
+  // Returns whether the tentative update of `rule` is withheld from its engine. See UndoRecord.held_pin_token.
+  bool is_held(const rules::Rule& rule) const;
+  // Returns all such calls. The result is valid until the table changes.
+  std::vector<const rules::Rule*> list_held_calls();
+
+  // `rule` has no trial. See Session for `checks_recording`.
+  void start_trial(const rules::Rule& rule, rules::Pin pin, bool checks_recording);
   // Does nothing if the call has none.
   void end_trial(rules::CallKey key);
   const std::map<rules::CallKey, Trial>& get_trials() const { return trials_; }
@@ -82,6 +88,8 @@ class EngineSessions {
   EngineLinks& links_;
   std::map<EngineIndex, Batch> batches_;
   std::map<rules::CallKey, Trial> trials_;
+  // Includes those that are no longer held, until list_held_calls.
+  absl::btree_set<rules::CallKey> held_calls_;
   // By incarnation.
   absl::flat_hash_map<std::uint64_t, Receipts> receipts_;
 };

@@ -44,6 +44,11 @@ bool is_drained(const rules::Engine& engine) {
   return engine.record.is_up() && engine.record.is_draining() && !engine.record.is_leaving();
 }
 
+bool was_recorded(const proto::UndoRecord& undo) {
+  proto::Call previous;
+  return previous.ParseFromString(undo.previous_call()) && previous.service().record();
+}
+
 }  // namespace
 
 const rules::Engine* find_replying_engine(const rules::RuleTable& table, const dataplane::ProbeReply& reply) {
@@ -72,6 +77,7 @@ void EngineSupervisor::finish_round(Duration probe_interval, bool may_drain, Tim
     plan_repin(now);
   }
   finish_trials(now);
+  refuse_held_updates();
   move_refused_calls(now);
   losses_.finish_round(state_.get_table().get_engines(), std::bind_front(&EngineSupervisor::is_drain_target, this),
                        probe_interval, now);
@@ -330,6 +336,17 @@ std::vector<std::int32_t> EngineSupervisor::compute_call_count_offsets() const {
   return offsets;
 }
 
+void EngineSupervisor::refuse_held_updates() {
+  for (const rules::Rule* rule : sessions_.list_held_calls()) {
+    if (sessions_.get_trials().contains(rule->get_key()) || refusals_.is_final(*rule)) continue;
+    proto::SessionFailure failure;
+    failure.set_pin_token(to_underlying(rule->pin.token));
+    failure.set_first_leg_slot(to_underlying(rule->get_first_slot()));
+    failure.set_reason("its engine lacks the capacity for the update, or cannot play media");
+    failures_.add_failure(failure);
+  }
+}
+
 // A call that no other engine can take returns to one on which it had audio, or to the source of its drain. Otherwise
 // it stays where it is, and its engine keeps trying. If it still has no audio then, it tries every draining engine,
 // because a re-pin or a takeover leaves no drain source. By then the request that caused the refusal has been undone.
@@ -364,7 +381,7 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
     };
     const auto is_untried = [&](EngineIndex index) { return get_severity(index) == RefusalHistory::Severity::none; };
     const auto is_better = [&](EngineIndex index) { return get_severity(index) < get_severity(rule->pin.engine); };
-    auto allocation = plan.assign_calls(rule->cost, 1, is_untried);
+    auto allocation = plan.assign_calls(rule->call, rule->cost, 1, is_untried);
     if (!allocation) allocation = plan.assign_calls(rule->cost, 1, is_better);
     const rules::Engine* source = find_drain_source(*rule);
     const bool stays_silent = is_repeated && !has_audio;
@@ -373,8 +390,9 @@ void EngineSupervisor::move_refused_calls(TimePoint now) {
              is_better(other.get_index()) &&
              other.calls.load + returned_loads[other.get_index()] + rule->cost <= other.record.quota();
     };
-    if (allocation && !has_audio && undo != nullptr && !undo->previous_call().empty()) {
-      sessions_.start_trial(*rule, {allocation->engine, tokens_.generate_pin_token()});
+    const bool is_update = undo != nullptr && !undo->previous_call().empty();
+    if (allocation && is_update && (!has_audio || (!rule->is_direct() && !was_recorded(*undo)))) {
+      sessions_.start_trial(*rule, {allocation->engine, tokens_.generate_pin_token()}, /*checks_recording=*/has_audio);
       // The refusal is not final.
       history.pin = {};
     } else if (allocation) {

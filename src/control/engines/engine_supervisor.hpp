@@ -82,6 +82,8 @@ class EngineSupervisor {
   bool update_health(Duration probe_interval, TimePoint now);
   // Tells the links which engines are suspect, and updates return_deadline_.
   void publish_health(bool has_new_failure, TimePoint now);
+  // Refuses each update that is withheld from its engine, in that engine's place, which starts the trials.
+  void refuse_held_updates();
   void move_refused_calls(TimePoint now);
   // Ends the trials that are obsolete or accepted, and moves the calls of the latter.
   void finish_trials(TimePoint now);

@@ -158,7 +158,7 @@ std::optional<TentativeChanges::Decision> TentativeChanges::find_decision(Change
     return Decision{Response{.outcome = Outcome::no_capacity,
                              .message = "the engines have no free capacity for the work of the call's codecs"}};
   }
-  if (!verdict->error || is_earlier_failure(change.undo, *verdict->error))
+  if (!verdict->error || (is_earlier_failure(change.undo, *verdict->error) && !sessions_.is_held(rule)))
     return Decision{.engine_error = verdict->error};
   // Either no engine gets the call's packets, or its engine has applied the change and reports an earlier failure.
   if (const auto refusal = find_refusal(rule);
