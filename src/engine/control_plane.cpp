@@ -116,16 +116,20 @@ void ControlPlane::update_offers(Effects& effects) {
     // An increase takes only what the other groups have confirmed as released.
     std::int64_t unheld_capacity = config_.capacity;
     std::int64_t unused_capacity = usable_capacity_;
+    bool has_silent_calls_elsewhere = false;
     for (const auto& [other_id, other] : groups_) {
       if (other_id == id) continue;
       unheld_capacity -= other.membership.get_held_quota();
       unused_capacity -= get_usable_quota(other_id, other.membership);
+      has_silent_calls_elsewhere |= other.membership.lacks_capacity();
     }
     const std::uint32_t available_quota = std::max<std::int64_t>(std::min(unheld_capacity, unused_capacity), 0);
     const std::uint32_t share = get_share(shares_, id);
     const std::uint32_t configured_share = get_share(configured_shares_, id);
     const bool is_leaving = group.leave_deadline.has_value();
-    const bool may_retain = !is_leaving && membership.get_held_quota() > configured_share;
+    // Calls without an engine come before a reserve.
+    const bool may_retain =
+        !is_leaving && !has_silent_calls_elsewhere && membership.get_held_quota() > configured_share;
     membership.update_offer({.quota = std::min(available_quota, share),
                              .max_retained_quota = may_retain ? available_quota : 0,
                              .is_leaving = is_leaving,

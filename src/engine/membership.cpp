@@ -12,6 +12,8 @@ namespace {
 
 // Keeps `start_time` far from the limits of the clock's representation.
 constexpr std::uint64_t kMaxElapsedUs = std::chrono::microseconds(std::chrono::years(10)).count();
+// By then every group has moved the calls of an engine that has failed.
+constexpr Duration kRepinDeadline = 300ms;
 
 Result<std::unique_ptr<SessionDescription>> parse_session(GroupId group, const proto::Session& session, Duration delay,
                                                           TimePoint now) {
@@ -106,6 +108,9 @@ void Membership::handle_message(Endpoint relay, const proto::RelayMessage& messa
   if (message.has_quota_commit()) handle_commit(message.quota_commit());
   if (!message.has_keepalive()) return;
   other_engine_count_ = std::max(message.keepalive().engine_count(), 1U) - 1;
+  const bool has_shortage = message.keepalive().load() > message.keepalive().quota();
+  shortage_start_time_ = has_shortage ? std::min(shortage_start_time_, now) : TimePoint::max();
+  lacks_capacity_ = shortage_start_time_ <= now - kRepinDeadline;
   add_message(relay, effects).mutable_keepalive_reply();
 }
 

@@ -52,6 +52,8 @@ class Membership {
   // Returns the most that the group may place on this engine, whichever of the offers its log holds.
   std::uint32_t get_held_quota() const { return std::max({committed_quota_, unconfirmed_quota_, load_}); }
   bool has_sessions() const { return !sessions_.empty(); }
+  // Returns whether the group has had more calls than quota for as long as a re-pin may take.
+  bool lacks_capacity() const { return active_relay_ && lacks_capacity_; }
   std::uint32_t get_work() const { return work_; }
 
  private:
@@ -87,6 +89,8 @@ class Membership {
   ClockTracker clock_tracker_;
   // From the latest Keepalive.
   std::uint32_t other_engine_count_ = 0;
+  TimePoint shortage_start_time_ = TimePoint::max();
+  bool lacks_capacity_ = false;
   std::string last_rejection_reason_;
 
   // The sessions, and those of them that the application has not accepted.

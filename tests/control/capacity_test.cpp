@@ -224,6 +224,16 @@ TEST_F(ContendedPoolTest, ReserveHoldsWhileTheWeightsChangeOneEngineAtATime) {
   EXPECT_EQ(count_unpinned_calls_after_crash(), 0U);
 }
 
+TEST_F(ContendedPoolTest, RetainedQuotaGoesToTheCallsOfAGroupThatHadOnlyTheFailedEngine) {
+  set_weights({1000, 1});
+  ASSERT_EQ(add_calls(0, 450), 450U);
+  cluster.get_engine(0).set_group_weights({1, 1});
+  scheduler.advance_time(200ms);
+  ASSERT_EQ(add_calls(1, 300), 150U);
+  set_weights({1, 1});
+  EXPECT_EQ(count_unpinned_calls_after_crash(), 0U);
+}
+
 TEST_F(ContendedPoolTest, GroupReleasesItsRetainedQuotaAsItsCallsEnd) {
   set_weights({11, 1});
   std::vector<proto::Call> calls(450);
