@@ -3,6 +3,19 @@
 #include "failover/quorum.hpp"
 
 namespace pomona::failover {
+namespace {
+
+// Returns whether this relay has discarded its vote only for a change of [virtual_endpoints], and the voters are the
+// same.
+bool continues_discarded_view(const GroupState& state) {
+  const Vote& vote = state.config.stored_vote;
+  return vote.view && !vote.view->journals.empty() && !vote.view->voters.is_joint() && vote.virtual_endpoints &&
+         vote.virtual_endpoints != state.config.virtual_endpoints &&
+         std::ranges::equal(vote.view->voters.current, state.view->voters.current, {}, &VoterMember::id,
+                            &VoterMember::id);
+}
+
+}  // namespace
 
 bool LogRecovery::poll() {
   if (is_complete()) return true;
@@ -92,9 +105,9 @@ const VoterLink* LogRecovery::find_newest_source() const {
 
 bool LogRecovery::has_intact_quorum() const {
   // A view without journals is a founding, whose voters need not be those that have synced the changes.
-  return !state_.view->journals.empty() && has_quorum(state_, state_.view->voters, [&](const VoterLink& link) {
-    return has_reported(&link) && link.get_journal().is_intact;
-  });
+  return (!state_.view->journals.empty() || continues_discarded_view(state_)) &&
+         has_quorum(state_, state_.view->voters,
+                    [&](const VoterLink& link) { return has_reported(&link) && link.get_journal().is_intact; });
 }
 
 std::vector<VoterMember> LogRecovery::list_awaited_voters() const {

@@ -161,6 +161,18 @@ TEST_F(JournalTest, JournalThatHasLostSyncedEntriesIsNotIntactAfterAFurtherPower
   EXPECT_TRUE(get_active_assignment().may_lack_changes);
 }
 
+TEST_F(JournalTest, IncreaseOfAddressCountLacksNoChange) {
+  advance_time(500ms);
+  for (int index = 0; index < get_node_count(); ++index) kill_node(index);
+  edit_config = [](Config& config) { ++config.virtual_endpoints.address_count; };
+  allows_witness_refusals = true;
+  for (int index = 0; index < get_node_count(); ++index)
+    index < size.relay_count ? start_node(index) : replace_disk(index);
+  ASSERT_LT(wait_until_serving(), 5s);
+  EXPECT_THAT(trace, HasSubstr("event=vote_discarded"));
+  EXPECT_FALSE(get_active_assignment().may_lack_changes);
+}
+
 TEST_F(JournalTest, JointViewLastsUntilAQuorumOfTheNewVotersHasSynced) {
   for (const int index : {1, 2}) journals.at(index).sync_error = "Input/output error";
   for (const int index : {0, 1, 2}) {
