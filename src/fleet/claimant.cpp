@@ -8,6 +8,8 @@ namespace {
 // Of a demand without a timeout. There may be one for every leg of the table.
 constexpr GroupTime kMaxRetryInterval = 1s;
 constexpr std::size_t kMaxRetriesPerPoll = 1024;
+// What the drain of a slow path may add to the timeout.
+constexpr GroupTime kMaxDrainDelay = 1500ms;
 
 Failure make_failure(const Target& target, bool is_conflict, std::string_view predicate) {
   return {is_conflict, fmt::format("legs[{}].remote: {} {}", target.leg_index, to_string(target.endpoint), predicate)};
@@ -59,6 +61,10 @@ void Claimant::handle_reply(GroupId sender, const Message& reply) {
   const auto entry = acquisitions_.find(reply.number());
   if (entry == acquisitions_.end() || reply.session() != context_.get_session()) return;
   Acquisition& acquisition = entry->second;
+  if (reply.type() == Message::DRAINING) {
+    acquisition.awaits_drain = true;
+    return;
+  }
   const auto& targets = acquisition.demand.targets;
   const Endpoint endpoint = get_endpoint(reply);
   const std::optional<rules::Claim> holder = find_holder(reply);
@@ -164,7 +170,10 @@ Verdict Claimant::advance_acquisition(Acquisition& acquisition) {
     if (const auto home = *context_.claims.find_home(target.endpoint.address); home.group == context_.settings.group) {
       read_own_register(acquisition, target, home.is_open, progress);
     }
-    if (std::optional<Failure> failure = find_failure(acquisition, index)) return {.failure = std::move(failure)};
+    if (std::optional<Failure> failure = find_failure(acquisition, index)) {
+      if (!target.is_optional) return {.failure = std::move(failure)};
+      progress.loss = Progress::Loss::kept;
+    }
     verdict.lost_targets[index] = progress.loss != Progress::Loss::none;
     verdict.is_waiting |= !progress.is_settled();
   }
@@ -200,21 +209,21 @@ std::optional<Failure> Claimant::find_failure(const Acquisition& acquisition, st
 
   const GroupId home = context_.claims.find_home(target.endpoint.address)->group;
   const GroupTime now = context_.host.get_time();
-  const bool is_late = now >= acquisition.deadline;
+  const bool is_late = now - (acquisition.awaits_drain ? kMaxDrainDelay : GroupTime{}) >= acquisition.deadline;
   const auto refuse = [&](fmt::format_string<std::uint16_t> reason, GroupId group) {
     return make_failure(target, /*is_conflict=*/false,
                         "cannot be claimed, because " + fmt::format(reason, to_underlying(group)));
   };
   // A wait is timed from the start of its cause. If each request waited anew, they would block all of a proxy's
   // workers.
-  if (membership_.is_silent(home) || (is_late && !progress.holder && !progress.is_home_unavailable)) {
+  if (membership_.is_unreachable(home) || (is_late && !progress.holder && !progress.is_home_unavailable)) {
     return refuse("its home group {} does not answer", home);
   }
   if (progress.is_home_unavailable && (is_late || now >= outages_.at(home).start_time + context_.settings.timeout)) {
     return refuse("its home group {} waits for all groups to answer with the same configuration", home);
   }
   if (progress.holder &&
-      ((is_late && acquisition.has_all_answers()) || membership_.is_silent(progress.holder->group))) {
+      ((is_late && acquisition.has_all_answers()) || membership_.is_unreachable(progress.holder->group))) {
     return refuse("group {} holds it and does not answer", progress.holder->group);
   }
   return std::nullopt;

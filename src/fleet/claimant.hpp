@@ -68,6 +68,8 @@ class Claimant {
     std::uint64_t session = 0;
     boost::container::small_vector<Progress, 2 * kMaxLegCount> progress;
     GroupTime deadline = GroupTime::max();
+    // A group has replied DRAINING, which extends the deadline.
+    bool awaits_drain = false;
     GroupTime retry_time = GroupTime::min();
     GroupTime retry_interval = kRetryInterval;
     std::function<void()> continuation;

@@ -24,6 +24,8 @@ struct Target {
   proto::ClaimMode mode{};
   std::uint8_t leg_index = 0;
   bool is_shared = false;
+  // The leg has done without it so far. If it cannot be claimed, it is lost, and the demand does not fail.
+  bool is_optional = false;
 
   bool operator==(const Target&) const = default;
 };

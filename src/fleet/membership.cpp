@@ -69,8 +69,15 @@ bool Membership::handle_header(const proto::ClaimDatagram& datagram) {
     return false;
   }
   // A group that returns then learns at once whether it was declared gone.
-  if (is_silent(sender)) context_.outbox.get_writer().add_ping(sender);
-  peers_[sender] = {.digest = datagram.digest()};
+  const bool was_silent = is_silent(sender);
+  Peer& peer = peers_[sender];
+  const bool is_unheard = std::ranges::count(datagram.silent_groups(), to_underlying(context_.settings.group)) != 0;
+  peer = {.digest = datagram.digest(),
+          .unheard_ping_count = is_unheard ? std::optional(peer.unheard_ping_count.value_or(0)) : std::nullopt};
+  if (was_silent) {
+    update_header();
+    context_.outbox.get_writer().add_ping(sender);
+  }
   merge_generations(datagram);
   return !rules::is_gone(*context_.claims.find_member(sender));
 }
@@ -84,8 +91,11 @@ void Membership::send_due_pings() {
   for (const auto& [group, member] : members) {
     if (group == context_.settings.group) continue;
     context_.outbox.get_writer().add_ping(group);
-    ++peers_[group].unanswered_ping_count;
+    Peer& peer = peers_[group];
+    ++peer.unanswered_ping_count;
+    if (peer.unheard_ping_count) ++*peer.unheard_ping_count;
   }
+  update_header();
 }
 
 std::vector<GroupId> Membership::list_peers() const {
@@ -99,6 +109,13 @@ std::vector<GroupId> Membership::list_peers() const {
 bool Membership::is_silent(GroupId group) const {
   const auto peer = peers_.find(group);
   return peer != peers_.end() && peer->second.unanswered_ping_count * kPingInterval > context_.settings.timeout;
+}
+
+bool Membership::is_unreachable(GroupId group) const {
+  // A group that has just returned is still listed as silent until its first ping arrives.
+  constexpr std::uint32_t kMinUnheardPingCount = 2;
+  const auto peer = peers_.find(group);
+  return is_silent(group) || (peer != peers_.end() && peer->second.unheard_ping_count >= kMinUnheardPingCount);
 }
 
 bool Membership::has_same_configuration(GroupId group) const {
@@ -160,15 +177,20 @@ void Membership::store_members(const Members& members, bool voids_claims) {
     context_.start_session();
     next_ping_time_ = GroupTime::min();
   }
+  absl::erase_if(peers_, [&](const auto& peer) { return !members.contains(peer.first); });
+  update_header();
+}
 
+void Membership::update_header() {
+  const proto::FleetState& fleet = context_.claims.get_fleet();
   proto::ClaimDatagram header;
   header.set_sender_group(fleet.group());
   header.set_digest(digest_);
-  for (const auto& [group, member] : members) {
-    if (member.generation() != 0) header.add_generations(pack_generation(group, member.generation()));
+  for (const auto& member : fleet.members()) {
+    if (member.generation() != 0) header.add_generations(pack_generation(get_group(member), member.generation()));
+    if (is_silent(get_group(member))) header.add_silent_groups(member.group());
   }
   context_.outbox.get_writer().set_header(header);
-  absl::erase_if(peers_, [&](const auto& peer) { return !members.contains(peer.first); });
 }
 
 void Membership::store_fleet(const proto::FleetState& fleet) {

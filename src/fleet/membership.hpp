@@ -44,6 +44,8 @@ class Membership {
   // Returns the other members that are not gone.
   std::vector<GroupId> list_peers() const;
   bool is_silent(GroupId group) const;
+  // Returns whether `group` is silent, or says that it does not hear this one.
+  bool is_unreachable(GroupId group) const;
   bool has_same_configuration(GroupId group) const;
   // Returns whether this active has had a datagram from each peer, and so knows whether its group was declared gone.
   bool has_heard_all_peers() const;
@@ -56,10 +58,13 @@ class Membership {
     std::uint32_t unanswered_ping_count = 0;
     // 0 until its first datagram.
     std::uint64_t digest = 0;
+    // Set while its datagrams list this group as silent: the number of pings that this group has sent it since.
+    std::optional<std::uint32_t> unheard_ping_count;
   };
 
   Members list_members() const;
   void store_members(const Members& members, bool voids_claims = false);
+  void update_header();
   void store_fleet(const proto::FleetState& fleet);
   // Tells a group that has been removed, and runs again, that its claims have ended.
   void notify_former_member(GroupId group);

@@ -58,6 +58,7 @@ void Node::dispatch_message(GroupId sender, const Message& message) {
     case Message::REVOKED:
     case Message::KEPT:
     case Message::REFUSED:
+    case Message::DRAINING:
       return claimant_.handle_reply(sender, message);
     case Message::CONFIRM:
     case Message::REPEAT:

@@ -64,6 +64,8 @@ void Outbox::send_messages(rules::Revision committed_revision, rules::Revision s
     auto& [number, messages] = draining_batches_.front();
     for (auto& [receiver, message] : messages) {
       if (message.endpoint() == 0 || host_.is_draining(get_endpoint(message))) {
+        if (message.endpoint() != 0 && message.type() != Message::RELEASE)
+          writer_.add_message(receiver, make_reply(message, Message::DRAINING));
         slow_messages_.push_back({number, receiver, std::move(message)});
       } else {
         send_message(receiver, message);

@@ -388,5 +388,43 @@ TEST_F(FleetTest, ReceiveOnlyLegResumesAfterAStartFromDisk) {
   EXPECT_TRUE(is_sending(1, call));
 }
 
+TEST_F(FleetTest, SetupThatRevokesAClaimWaitsForTheDrainOfASlowSbc) {
+  const Topology& topology = environment.topology;
+  environment.network.impairments[topology.get_border_host(2)].delay = 300ms;
+  ASSERT_EQ(execute_request(0, CreateCall{describe_call(0, get_endpoint(2))}).outcome, Outcome::ok);
+  scheduler.advance_time(3s);
+  const Response response = execute_request(1, CreateCall{describe_call(1, get_endpoint(2))});
+  EXPECT_EQ(response.outcome, Outcome::ok) << response.message;
+}
+
+TEST_F(FleetTest, ReinviteThatKeepsItsEndpointsSucceedsWhileAnotherGroupIsDown) {
+  const Topology& topology = environment.topology;
+  // The next call's RTCP endpoint is this one's RTP endpoint.
+  ASSERT_EQ(execute_request(1, CreateCall{describe_call(1, get_endpoint(0, 1001))}).outcome, Outcome::ok);
+  const proto::Call call = describe_call(0, get_endpoint(0, 1000));
+  const std::uint32_t version = execute_request(0, CreateCall{call}).calls.at(0).version;
+  for (std::size_t relay = 0; relay < topology.relay_count; ++relay)
+    cluster.kill_process(topology.get_relay_host(1, relay));
+  scheduler.advance_time(2s);
+  const Response response = execute_request(0, control::UpdateCall{call, version, {control::EndpointClaim::take}});
+  EXPECT_EQ(response.outcome, Outcome::ok) << response.message;
+}
+
+TEST_F(FleetTest, SetupsAreRefusedAtOnceWhileClaimsAreLostInOneDirection) {
+  const Topology& topology = environment.topology;
+  for (std::size_t source = 0; source < topology.relay_count; ++source) {
+    for (std::size_t destination = 0; destination < topology.relay_count; ++destination)
+      faults.cut_link({Plane::media, topology.get_relay_host(0, source), topology.get_relay_host(1, destination)}, 20s);
+  }
+  Duration wait_time{};
+  for (const std::uint16_t port : {1000, 2000, 3000}) {
+    const TimePoint start_time = scheduler.get_time();
+    ASSERT_EQ(execute_request(0, CreateCall{describe_call(0, get_endpoint(1, port))}).outcome,
+              Outcome::claim_unavailable);
+    wait_time = scheduler.get_time() - start_time;
+  }
+  EXPECT_LT(wait_time / 1ms, 100);
+}
+
 }  // namespace
 }  // namespace pomona::simulation

@@ -122,40 +122,6 @@ TEST_F(FleetIssueTest, KnownIssueActiveThatAloneCannotReachASmallSbcDoesNotHandO
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_handed_over), "has_handed_over");
 }
 
-TEST_F(FleetIssueTest, KnownIssueSetupThatRevokesAClaimOnASlowSbcIsRefused) {
-  environment.network.impairments[topology.get_border_host(2)].delay = 300ms;
-  ASSERT_EQ(send_to_group(0, CreateCall{describe_call(0, 2)}).outcome, Outcome::ok);
-  scheduler.advance_time(3s);
-  const Response response = send_to_group(1, CreateCall{describe_call(1, 2)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response.outcome, Outcome::ok) << response.message, "does not answer");
-}
-
-TEST_F(FleetIssueTest, KnownIssueReinviteThatKeepsItsEndpointsIsRefusedWhileAnotherGroupIsDown) {
-  // The next call's RTCP endpoint is this one's RTP endpoint.
-  ASSERT_EQ(send_to_group(1, CreateCall{describe_call(1, 0, 1001)}).outcome, Outcome::ok);
-  const proto::Call call = describe_call(0, 0, 1000);
-  const std::uint32_t version = send_to_group(0, CreateCall{call}).calls.at(0).version;
-  for (std::size_t relay = 0; relay < topology.relay_count; ++relay)
-    cluster.kill_process(topology.get_relay_host(1, relay));
-  scheduler.advance_time(2s);
-  const Response response = send_to_group(0, control::UpdateCall{call, version, {control::EndpointClaim::take}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response.outcome, Outcome::ok) << response.message, "1001 cannot be claimed");
-}
-
-TEST_F(FleetIssueTest, KnownIssueEverySetupWaitsWhileClaimsAreLostInOneDirection) {
-  for (std::size_t source = 0; source < topology.relay_count; ++source) {
-    for (std::size_t destination = 0; destination < topology.relay_count; ++destination)
-      faults.cut_link({Plane::media, topology.get_relay_host(0, source), topology.get_relay_host(1, destination)}, 20s);
-  }
-  Duration wait_time{};
-  for (const std::uint16_t port : {1000, 2000, 3000}) {
-    const TimePoint start_time = scheduler.get_time();
-    ASSERT_EQ(send_to_group(0, CreateCall{describe_call(0, 1, port)}).outcome, Outcome::claim_unavailable);
-    wait_time = scheduler.get_time() - start_time;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait_time / 1ms, 100), "wait_time");
-}
-
 class PoolIssueTest : public GroupIssueTest {
  protected:
   PoolIssueTest() : GroupIssueTest({.group_count = 2, .engine_capacities = {36, 36, 36}}) {}

@@ -19,6 +19,10 @@ fleet::Demand make_demand(const rules::ClaimTable& claims, const rules::CallDesc
     const rules::LegEndpoints kept = keeps_claims ? fleet::list_kept_claims(claims, *leg, next) : rules::LegEndpoints{};
     demand.add_leg(claims, next, index, modes[index].value_or(proto::CLAIM_MODE_TAKE),
                    [&](Endpoint endpoint, GroupId) { return std::ranges::count(kept, endpoint) == 0; });
+    for (fleet::Target& target : demand.targets) {
+      target.is_optional |= leg != nullptr && leg->is_rtcp_detached && target.leg_index == index &&
+                            target.use != fleet::EndpointUse::rtp && target.endpoint == leg->remote_rtcp;
+    }
   }
   return demand;
 }
@@ -119,7 +123,8 @@ std::vector<GroupStatus> ClaimService::list_group_states() const {
   for (const proto::FleetState::Member& member : get_table().get_claims().get_fleet().members()) {
     const auto group = static_cast<GroupId>(member.group());
     if (group == config_.replication.group) continue;
-    const GroupStatus::State state = membership.is_silent(group) ? GroupStatus::State::silent : GroupStatus::State::up;
+    const GroupStatus::State state =
+        membership.is_unreachable(group) ? GroupStatus::State::silent : GroupStatus::State::up;
     states.push_back({.id = group,
                       .state = rules::is_gone(member) ? GroupStatus::State::gone : state,
                       .has_same_configuration = membership.has_same_configuration(group)});
