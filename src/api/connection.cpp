@@ -135,6 +135,7 @@ bool Connection::dispatch_request() {
         if (const auto self = weak_self.lock()) self->store_response(sequence_number, std::move(response));
       });
   if (access != Access::anonymous && !is_persistent_) {
+    is_authenticated_ = true;
     is_persistent_ = admit_persistent_();
     slots_.back().keeps_alive &= is_persistent_;
   }

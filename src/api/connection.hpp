@@ -33,6 +33,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_open() const { return socket_.is_open(); }
   bool is_event_stream() const { return state_ == State::streaming_events; }
   bool is_persistent() const { return is_persistent_; }
+  // Returns whether a request has had a valid token.
+  bool is_authenticated() const { return is_authenticated_; }
 
  private:
   // Consecutive requests overlap only if both are call_write or both are call_read.
@@ -88,6 +90,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Not empty while a write is in progress.
   std::string active_output_;
 
+  bool is_authenticated_ = false;
   bool is_persistent_ = false;
   bool is_reading_ = false;
   bool is_read_deferred_ = false;

@@ -54,18 +54,18 @@ class ServerThread {
   asio::io_context& get_context() { return loop_.get_context(); }
 
   // Each thread has an equal share of the connection limit. The limit counts persistent connections, which have
-  // shown a token. A few others always fit, so a health check is answered. The oldest of them makes room for a new one.
+  // shown a token. A few others always fit, so a health check is answered. The oldest without a token makes room
+  // for a new one. One with a token closes after its response.
   void add_connection(Socket socket) {
     remove_closed_connections();
     const std::size_t limit = std::max(1U, settings_.config.max_connection_count / thread_count_);
-    if (connections_.size() >= limit + kMaxSurplusConnectionCount) {
-      const auto evicted = std::ranges::find_if_not(connections_, &Connection::is_persistent);
-      if (evicted != connections_.end()) (*evicted)->close();
-    }
     connections_
         .emplace_back(std::make_shared<Connection>(std::move(socket), settings_.tls_context.get(), router_,
                                                    settings_.config, [this, limit] { return admit_persistent(limit); }))
         ->start();
+    // The requests that have already arrived are read first.
+    if (connections_.size() > limit + kMaxSurplusConnectionCount)
+      asio::post(get_context(), [this, limit] { evict_connection(limit); });
   }
 
   void update_settings(const Settings& settings) {
@@ -91,6 +91,14 @@ class ServerThread {
       spdlog::warn("event=api_connection_limit max_connections={}", settings_.config.max_connection_count);
     }
     return false;
+  }
+
+  void evict_connection(std::size_t limit) {
+    remove_closed_connections();
+    const auto is_anonymous = [](const auto& connection) { return !connection->is_authenticated(); };
+    if (connections_.size() > limit + kMaxSurplusConnectionCount &&
+        std::cmp_greater(std::ranges::count_if(connections_, is_anonymous), kMaxSurplusConnectionCount))
+      (*std::ranges::find_if(connections_, is_anonymous))->close();
   }
 
   void remove_closed_connections() { std::erase_if(connections_, std::not_fn(&Connection::is_open)); }

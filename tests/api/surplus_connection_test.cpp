@@ -1,6 +1,3 @@
-// The open bugs of the HTTP server, which docs/known-issues.md lists.
-#include <gtest/gtest-spi.h>
-
 #include <list>
 
 #include "tests/api/server_fixture.hpp"
@@ -8,9 +5,9 @@
 namespace pomona::test {
 namespace {
 
-using ServerIssueTest = ServerFixture;
+using SurplusConnectionTest = ServerFixture;
 
-TEST_F(ServerIssueTest, KnownIssueSurplusConnectionClosesARequestInProgress) {
+TEST_F(SurplusConnectionTest, EachRequestInProgressGetsItsResponse) {
   config.max_connection_count = 8;
   server.emplace(config, backend);
   backend.hold_responses();
@@ -26,8 +23,7 @@ TEST_F(ServerIssueTest, KnownIssueSurplusConnectionClosesARequestInProgress) {
     client.end_output();
     response_count += client.read_text().starts_with("HTTP/1.1") ? 1 : 0;
   }
-  ASSERT_GE(response_count, config.max_connection_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response_count, clients.size()), "response_count");
+  EXPECT_EQ(response_count, clients.size());
 }
 
 }  // namespace
