@@ -10,6 +10,8 @@
 
 **Rejected.** Deriving the options from the legs needs no state, but cannot show which codecs were hidden, nor whether a ptime came from an option. Inheriting the codec masks without a condition would transcode a fax that switches to G.711, so an offer without its sender's codec does not inherit them.
 
+**Wrong guess.** That exemption first held for one offer only. An independent tester of the fixes saw that the next refresh then masked G.711 in the middle of the fax, so such an exchange now replaces the stored group. `RenegotiationTest.RefreshDuringAFaxInheritsNoMask`
+
 **Cost.** A call with such options stores their text twice. A script that omits options on purpose, to end them, must now send another option of the same group. Calls from release 0.3.0 have nothing stored, and behave as before.
 
 **Tests.** `SessionRefreshTest.ChangesNeitherTheLegsNorTheSdps`, with 17 sets of options; `RenegotiationTest.SessionRefreshKeepsTheConversionOfDigitsToTones`, `SessionRefreshKeepsThePtimeOption`, `PartyThatGivesUpItsCodecInheritsNoMask` and `OptionsOfARejectedReofferAreNotInherited`.

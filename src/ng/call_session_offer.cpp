@@ -25,17 +25,18 @@ Result<NegotiatedOffer> CallSession::negotiate_streams(const SdpEvent& sdp) {
   const std::optional<CurrentLegs> legs = find_current_legs(sdp.event);
   const DialogMatch sender = sdp.event.sender;
   Options options = sdp.options;
-  if (legs)
-    options = inherit_offer_options(options, description.audio, sender.get_from_party(), sender.get_to_party(), *legs);
+  if (sdp.event.is_in_dialog)
+    options = inherit_offer_options(options, description.audio, sender.get_from_party(), sender.get_to_party(), legs);
   Result<NegotiatedOffer> negotiated = negotiate_offer(description.audio, options, legs);
   // Inherited options refuse no offer.
-  if (!negotiated && legs) {
+  if (!negotiated && sdp.event.is_in_dialog) {
     options.codecs = sdp.options.codecs;
+    if (options.group_flags[kCodecGroup].empty()) options.group_flags[kCodecGroup] = kNoFlags;
     negotiated = negotiate_offer(description.audio, options, legs);
   }
   if (!negotiated) return negotiated;
   proto::Offer& offer = negotiated->offer;
-  store_options(sdp.options, offer);
+  store_options(options, offer);
   *offer.mutable_opaque_media() = description.opaque_streams;
   description.keeps_audio_keys = sdp.restrictions.audio.empty() && sdp.restrictions.srtp.empty() && !options.is_avpf &&
                                  !options.removes_keys && !sdp::is_disabled(description.audio) &&

@@ -28,6 +28,10 @@ Options parse_flags(std::string_view flags) {
   return options;
 }
 
+bool has_codec_options(const proto::Party& party) {
+  return !get_flags(party.offer_option_groups(), kCodecGroup).empty() || !party.answer_option_groups().empty();
+}
+
 bool names_auxiliary_format(const CodecOption& option) {
   return option.name == kTelephoneEventName || option.name == "cn";
 }
@@ -93,33 +97,47 @@ void record_exchange(const proto::Offer& offer, const Options& answer_options, b
     set_flags(*offerer.mutable_offer_option_groups(), group, offer.option_groups(group));
     set_flags(*answerer.mutable_offer_option_groups(), group, "");
     if (group == kProfileGroup) offerer.set_is_avpf(offer.media().is_avpf());
-    if (group == kCodecGroup) answerer.clear_answer_option_groups();
+    if (group != kCodecGroup) continue;
+    offerer.clear_answer_option_groups();
+    answerer.clear_answer_option_groups();
   }
   if (const std::string& flags = answer_options.group_flags[kCodecGroup]; !flags.empty())
     set_flags(*answerer.mutable_answer_option_groups(), kCodecGroup, flags);
 }
 
 Options inherit_offer_options(Options options, const proto::Media& media, const proto::Party& offerer,
-                              const proto::Party& answerer, const CurrentLegs& legs) {
-  const bool inherits_codecs = options.group_flags[kCodecGroup].empty();
+                              const proto::Party& answerer, const std::optional<CurrentLegs>& legs) {
+  std::array<std::string, kOptionGroupCount> group_flags = options.group_flags;
   for (int group = 0; group < kOptionGroupCount; ++group) {
-    if (!options.group_flags.at(group).empty()) continue;
+    if (!group_flags.at(group).empty()) continue;
     add_flags(get_flags(offerer.offer_option_groups(), group), options);
-    if (const std::string_view flags = get_flags(answerer.offer_option_groups(), group); !flags.empty())
-      add_reversed_options(group, parse_flags(flags), answerer, legs.answerer, options);
+    const std::string_view flags = get_flags(answerer.offer_option_groups(), group);
+    if (flags.empty()) continue;
+    if (!legs && (group == kPtimeGroup || group == kRtcpMuxGroup)) {
+      group_flags.at(group) = kNoFlags;
+    } else {
+      add_reversed_options(group, parse_flags(flags), answerer, legs ? legs->answerer : proto::Leg::default_instance(),
+                           options);
+    }
   }
-  if (!inherits_codecs) return options;
   CodecOptions& codecs = options.codecs;
-  if (const std::string_view flags = get_flags(offerer.answer_option_groups(), kCodecGroup); !flags.empty()) {
+  const bool inherits_codecs = group_flags[kCodecGroup].empty();
+  if (const std::string_view flags = get_flags(offerer.answer_option_groups(), kCodecGroup);
+      inherits_codecs && !flags.empty()) {
     const CodecOptions answer_codecs = parse_flags(flags).codecs;
     codecs.stripped = join_lists({codecs.stripped, answer_codecs.stripped});
     codecs.excepted = join_lists({codecs.excepted, answer_codecs.excepted, answer_codecs.offered});
   }
-  // A party that gives up its codec, as for a fax, starts a new negotiation.
-  if (PayloadFormats(media.codecs()).find_same_encoding(legs.offerer.codec()) == nullptr) {
+  // A party that gives up its codec, as for a fax, starts a new negotiation, which later offers continue.
+  if (inherits_codecs && (has_codec_options(offerer) || has_codec_options(answerer)) &&
+      (!legs || PayloadFormats(media.codecs()).find_same_encoding(legs->offerer.codec()) == nullptr)) {
     codecs = {.transcoded = select_auxiliary_formats(codecs.transcoded),
               .accepted = select_auxiliary_formats(join_lists({codecs.accepted, codecs.consumed}))};
+    std::string& flags = group_flags[kCodecGroup] = kNoFlags;
+    for (const CodecOption& option : codecs.transcoded) flags += fmt::format("codec-transcode-{}\n", option.name);
+    for (const CodecOption& option : codecs.accepted) flags += fmt::format("codec-accept-{}\n", option.name);
   }
+  options.group_flags = std::move(group_flags);
   return options;
 }
 

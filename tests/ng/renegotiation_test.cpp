@@ -196,6 +196,15 @@ TEST_F(RenegotiationTest, PartyThatGivesUpItsCodecInheritsNoMask) {
   EXPECT_THAT(send_offer({"a", "b", "fax"}, make_sdp(4000, "8")), HasSubstr("RTP/AVP 8 18\r"));
 }
 
+TEST_F(RenegotiationTest, RefreshDuringAFaxInheritsNoMask) {
+  send_offer({"a", "", "invite"}, make_sdp(4000), {"codec-mask-all", "codec-transcode-G729"});
+  send_answer({"a", "b", "invite"}, make_sdp(5000, "18"));
+  send_offer({"b", "a", "fax"}, make_versioned_sdp(5000, 2));
+  send_answer({"b", "a", "fax"}, make_versioned_sdp(4000, 2));
+  ASSERT_EQ(get_leg(1).codec().name(), "PCMU");
+  EXPECT_THAT(send_offer({"a", "b", "refresh"}, make_versioned_sdp(4000, 2)), HasSubstr("RTP/AVP 0\r"));
+}
+
 TEST_F(RenegotiationTest, OptionsOfARejectedReofferAreNotInherited) {
   establish_call("invite");
   ASSERT_THAT(send_offer({"a", "b", "rejected"}, make_versioned_sdp(4000, 2), {"ptime=40"}), HasSubstr("a=ptime:40"));
