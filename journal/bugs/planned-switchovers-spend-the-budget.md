@@ -10,6 +10,8 @@
 
 **Rejected.** Inferring the reason from the predecessor's `suspects_media_fault` needs no new field, but an SBC that is dead for all relays keeps that set, so planned switchovers would count again. Exempting silence altogether lets a fault that follows the role move it several times per second.
 
+**Wrong guess.** The first version let any silence exceed the budget. An independent tester of the fixes pointed out that an SBC's limit on echo replies could then move the role every 2 s. Such a silence must now last 400 ms. `ShortSilencesOfAnSbcUseTheBudget`
+
 **Cost.** Planned switchovers and real faults together can now move the virtual MAC five times in 180 s. The group then uses the relay's own MAC until the fabric has released the virtual one. The handovers of an active of release 0.3.0 are not counted by the newer relays.
 
-**Tests.** In `tests/failover`, `HandoverTest.PlannedSwitchoversDoNotDelayLeavingASilentSbc`, `PlannedSwitchoversDoNotDelayLeavingALossyLink`, `EachNewSilenceMovesTheRoleAtOnce` and `SilenceThatFollowsTheActiveRoleTriesEachRelayOnceAndThenUsesTheBudget`. In `tests/control`, `HandoverTest.PlannedSwitchoversDoNotDelayTheHandoverForAnUnreachableSbc`.
+**Tests.** In `tests/failover`, `HandoverTest.PlannedSwitchoversDoNotDelayLeavingASilentSbc`, `PlannedSwitchoversDoNotDelayLeavingALossyLink`, `EachNewSilenceMovesTheRoleWithinTheDeadline` and `SilenceThatFollowsTheActiveRoleTriesEachRelayOnceAndThenUsesTheBudget`. In `tests/control`, `HandoverTest.PlannedSwitchoversDoNotDelayTheHandoverForAnUnreachableSbc`.

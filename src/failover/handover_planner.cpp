@@ -25,6 +25,9 @@ constexpr std::size_t kMaxBudgetedCount = 4;
 constexpr Duration kRetryInterval = 10s;
 // A fault has ended once no standby has had an advantage for this long.
 constexpr Duration kFaultEndDelay = 2s;
+// An SBC that limits its echo replies seems silent for short times. So a silence exceeds the budget only once it has
+// lasted this long since its detection, which still meets the 500 ms of P3.
+constexpr Duration kMinSbcSilence = 250ms;
 
 constexpr std::string_view kLossyMedia = "lossy_media";
 
@@ -112,6 +115,7 @@ std::optional<HandoverPlanner::Handover> HandoverPlanner::plan_handover(std::spa
   const double previous_loss = std::exchange(recent_loss_, state_.media.loss.recent);
   if (recent_loss_ > previous_loss) decay_start_time_ = TimePoint::max();
   if (recent_loss_ < previous_loss) decay_start_time_ = std::min(decay_start_time_, state_.now);
+  if (state_.media.silent_leg_fraction == 0) sbc_reply_time_ = state_.now;
   if (standbys.empty()) {
     deficit_ = {};
     return std::nullopt;
@@ -183,7 +187,9 @@ bool HandoverPlanner::has_budget(const VoterLink& standby) const {
     return (attempt.first == relay || !ends_silence) && attempt.second > state_.now - kRetryInterval;
   };
   if (std::ranges::any_of(attempt_times_, delays_retry)) return false;
-  if (ends_silence && !was_tried(state_, relay)) return true;
+  const bool is_certain = state_.now - sbc_reply_time_ >= kMinSbcSilence || state_.media.is_gateway_silent ||
+                          lacks_engines_of(state_, standby.get_relay_state());
+  if (ends_silence && is_certain && !was_tried(state_, relay)) return true;
   Duration interval{};
   for (const TimePoint time : state_.handover_times) {
     if (time > state_.now - kBudgetWindow) interval = std::max(interval * kBudgetFactor, kMinVoluntaryInterval);

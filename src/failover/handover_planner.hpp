@@ -45,6 +45,8 @@ class HandoverPlanner {
   std::map<RelayId, TimePoint> attempt_times_;
   // When a standby last had an advantage.
   TimePoint fault_time_ = state_.now;
+  // When last no SBC was silent.
+  TimePoint sbc_reply_time_ = state_.now;
   DeficitIntegral deficit_;
   // ProbeLoss::recent at the previous call, and since when it has only fallen.
   double recent_loss_ = 0;

@@ -137,10 +137,10 @@ TEST_F(HandoverTest, PlannedSwitchoversDoNotDelayLeavingALossyLink) {
   EXPECT_LT(wait_until_handover(), 500ms);
 }
 
-TEST_F(HandoverTest, EachNewSilenceMovesTheRoleAtOnce) {
+TEST_F(HandoverTest, EachNewSilenceMovesTheRoleWithinTheDeadline) {
   for (int count = 0; count < 8; ++count) {
     set_media(make_silent_media());
-    ASSERT_LT(wait_until_handover(), 100ms) << "count=" << count;
+    ASSERT_LT(wait_until_handover(), 280ms) << "count=" << count;
     set_media(kIntactMedia);
     advance_time(3s);
   }
@@ -158,6 +158,17 @@ TEST_F(HandoverTest, SilenceThatFollowsTheActiveRoleTriesEachRelayOnceAndThenUse
     EXPECT_EQ(count_new_epochs(), size.relay_count - 1);
   }
   EXPECT_EQ(count_new_epochs(), 4);
+}
+
+TEST_F(HandoverTest, ShortSilencesOfAnSbcUseTheBudget) {
+  is_appending = false;
+  for (int count = 0; count < 20; ++count) {
+    set_media(make_silent_media());
+    advance_time(200ms);
+    set_media(kIntactMedia);
+    advance_time(2300ms);
+  }
+  EXPECT_EQ(count_new_epochs(), 3);
 }
 
 }  // namespace
