@@ -20,7 +20,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/NewCall"}}}
       responses:
         "200":
-          description: Every standby has the call.
+          description: A majority of the voters has synced the call.
           headers: {ETag: {schema: {type: string}}}
           content: {application/json: {schema: {$ref: "#/components/schemas/CallSummary"}}}
         "307": {$ref: "#/components/responses/Redirect"}
@@ -217,7 +217,7 @@ paths:
   /v1/events:
     get:
       operationId: streamEvents
-      summary: Stream this relay's events. The data of each is an Event.
+      summary: Stream this relay's events. The data of each is an Event, except that an overflow event has only dropped_event_count.
       responses:
         "200": {description: Server-sent events., content: {text/event-stream: {schema: {type: string}}}}
         "401": {$ref: "#/components/responses/Error"}
@@ -231,7 +231,7 @@ paths:
   /healthz:
     get:
       operationId: getHealth
-      summary: Check that this relay is a serving active with a live engine, or a healthy standby.
+      summary: Check that this relay is a serving active that has a live engine or makes direct calls, or a standby that could take over.
       security: []
       responses:
         "200": {$ref: "#/components/responses/Health"}
@@ -315,8 +315,8 @@ components:
         remote: {type: string, examples: ["198.18.0.10:4000"]}
         remote_rtcp: {type: [string, "null"]}
         codec: {enum: [PCMU, PCMA, G722, G729, AMR-WB, opus]}
-        payload_type: {type: integer, minimum: 0, maximum: 127}
-        dtmf_payload_type: {type: integer, minimum: 0, maximum: 127}
+        payload_type: {type: integer, minimum: 0, maximum: 127, description: "64 to 95 are refused, except 95 for DTMF without rtcp_mux."}
+        dtmf_payload_type: {type: integer, minimum: 0, maximum: 127, description: "64 to 95 are refused, except 95 for DTMF without rtcp_mux."}
         format_parameters: {type: string, maxLength: 256}
         other_codecs: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Codec"}}
         sent_codecs: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Codec"}}
@@ -358,7 +358,7 @@ components:
       required: [name]
       properties:
         name: {type: string, examples: [PCMA, telephone-event]}
-        payload_type: {type: integer, minimum: 0, maximum: 127}
+        payload_type: {type: integer, minimum: 0, maximum: 127, description: "64 to 95 are refused, except 95 for DTMF without rtcp_mux."}
         clock_rate: {type: integer, minimum: 1000, maximum: 192000}
         channel_count: {type: integer, minimum: 0, maximum: 255}
         format_parameters: {type: string}
@@ -379,7 +379,7 @@ components:
       properties:
         id: {type: string}
         version: {type: integer}
-        engine: {type: [string, "null"], description: Null while the call is unpinned.}
+        engine: {type: [string, "null"], description: Null while the call is direct or unpinned.}
         legs:
           type: array
           items: {type: object, required: [local], properties: {local: {type: string}, ssrc: {type: integer}}}
