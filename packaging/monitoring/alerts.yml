@@ -102,6 +102,10 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "Relay {{ $labels.instance }} cannot store its vote or its journal"}
+      - alert: PomonaCertificateExpiring
+        expr: pomona_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The API's certificate of relay {{ $labels.instance }} expires within 30 days"}
       - alert: PomonaFrequentFailovers
         expr: sum by (group) (increase(pomona_takeovers_total[15m]) + increase(pomona_evictions_total[15m])) > 5
         labels: {severity: warning}

@@ -31,6 +31,20 @@ std::shared_ptr<asio::ssl::context> make_tls_context(const ServerConfig& config)
   return context;
 }
 
+// Of the certificate or of an issuer in its file.
+std::int64_t find_expiry_time_s(asio::ssl::context& context) {
+  const auto get_expiry_time_s = [](const X509* certificate) -> std::int64_t {
+    std::tm time{};
+    return ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time) == 1 ? timegm(&time) : 0;
+  };
+  std::int64_t time_s = get_expiry_time_s(SSL_CTX_get0_certificate(context.native_handle()));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context.native_handle(), &chain);
+  for (int index = 0; index < sk_X509_num(chain); ++index)
+    time_s = std::min(time_s, get_expiry_time_s(sk_X509_value(chain, index)));
+  return time_s;
+}
+
 // A validated configuration. Each thread has a copy, which it reads without a lock.
 struct Settings {
   explicit Settings(const ServerConfig& config) : config(config), tls_context(make_tls_context(config)) {
@@ -40,6 +54,7 @@ struct Settings {
 
   ServerConfig config;
   std::shared_ptr<asio::ssl::context> tls_context;
+  std::int64_t expiry_time_s = tls_context ? find_expiry_time_s(*tls_context) : 0;
 };
 
 // One thread and its connections.
@@ -144,9 +159,10 @@ asio::ip::tcp::acceptor open_acceptor(asio::io_context& context, Endpoint endpoi
 
 class Server::Implementation {
  public:
-  Implementation(const ServerConfig& config, Backend& backend)
-      : threads_(make_threads(backend, failovers_, Settings(config))),
-        acceptor_(open_acceptor(loop_.get_context(), config.listen)) {
+  Implementation(const Settings& settings, Backend& backend)
+      : threads_(make_threads(backend, failovers_, settings)),
+        acceptor_(open_acceptor(loop_.get_context(), settings.config.listen)),
+        expiry_time_s_(settings.expiry_time_s) {
     accept_connection();
     loop_.start_thread("api-accept");
     for (ServerThread& thread : threads_) thread.get_loop().start_thread("api");
@@ -158,8 +174,10 @@ class Server::Implementation {
   }
 
   std::uint16_t get_port() const { return port_; }
+  std::int64_t get_expiry_time_s() const { return expiry_time_s_; }
 
   void update_settings(const Settings& settings) {
+    expiry_time_s_ = settings.expiry_time_s;
     for (ServerThread& thread : threads_) {
       asio::post(thread.get_context(), [&thread, settings] { thread.update_settings(settings); });
     }
@@ -210,14 +228,17 @@ class Server::Implementation {
   ContextQueue<TimedEvent> events_{loop_.get_context(), kMaxQueuedEventCount,
                                    std::bind_front(&Implementation::broadcast_events, this)};
   std::atomic<std::uint64_t> dropped_event_count_ = 0;
+  std::atomic<std::int64_t> expiry_time_s_;
 };
 
 Server::Server(const ServerConfig& config, Backend& backend)
-    : implementation_(std::make_unique<Implementation>(config, backend)) {}
+    : implementation_(std::make_unique<Implementation>(Settings(config), backend)) {}
 
 Server::~Server() = default;
 
 std::uint16_t Server::get_port() const { return implementation_->get_port(); }
+
+std::int64_t Server::get_certificate_expiry_time_s() const { return implementation_->get_expiry_time_s(); }
 
 void Server::publish_event(control::Event event) { implementation_->publish_event(std::move(event)); }
 

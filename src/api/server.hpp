@@ -16,6 +16,8 @@ class Server {
   ~Server();
 
   std::uint16_t get_port() const;
+  // Returns the Unix time at which the first of the TLS certificates in use expires, or 0 without TLS. Thread-safe.
+  std::int64_t get_certificate_expiry_time_s() const;
   // Sends `event` to the subscribers of /v1/events and records failovers for /v1/status. Thread-safe; does no I/O.
   void publish_event(control::Event event);
   // Applies all of `config` except `listen` and `thread_count`, and reloads the TLS files. Thread-safe. Throws as the

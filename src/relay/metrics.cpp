@@ -270,6 +270,10 @@ std::string format_metrics(const MetricSources& sources) {
   add_request_metrics(list, sources.requests, sources.ng);
   add_media_metrics(list, sources.dataplane, sources.port);
   add_record_metrics(list, sources.records);
+  if (sources.certificate_expiry_time_s != 0) {
+    list.add_gauge("pomona_certificate_expiry_timestamp_seconds", "When the API's certificate or its issuer expires",
+                   static_cast<double>(sources.certificate_expiry_time_s));
+  }
   add_process_metrics(list);
   return list.format_text();
 }

@@ -23,6 +23,8 @@ struct MetricSources {
   replication::JournalStatus journal;
   records::Counters records;
   failover::Member self;
+  // Unix time; 0 without TLS.
+  std::int64_t certificate_expiry_time_s = 0;
 };
 
 std::string format_metrics(const MetricSources& sources);

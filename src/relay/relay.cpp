@@ -63,6 +63,7 @@ Relay::Relay(RelayConfig config)
                   .get_progress_time = std::bind_front(&ControlLoop::get_progress_time, &control_)}),
       ng_service_(*this, std::bind_front(&ControlLoop::post_datagram, &control_)),
       api_server_(config_.api, *this) {
+  certificate_expiry_time_s_ = api_server_.get_certificate_expiry_time_s();
   start_threads();
   spdlog::info("event=started version={} group={} relay={} incarnation={:016x} api_url={}", POMONA_VERSION,
                to_underlying(config_.failover.group), to_underlying(config_.failover.self.relay),
@@ -92,6 +93,7 @@ Result<> Relay::reload_config(const RelayConfig& config) {
   } catch (const std::runtime_error& error) {
     return make_error("{}", error.what());
   }
+  certificate_expiry_time_s_ = api_server_.get_certificate_expiry_time_s();
   spdlog::set_level(config.log_level);
   config_.control.secret.rotate_to(config.control.secret);
   config_.control.group_prefixes = config.control.group_prefixes;
@@ -166,7 +168,7 @@ std::string Relay::collect_metrics() {
   failover.disk_error = describe_disk_error(failover, control);
   return format_metrics({config_.failover.group, failover, std::move(control.controller), control.requests,
                          dataplane_.get_counters(), port_->get_counters(), ng_service_.get_counters(), control.journal,
-                         records_.get_counters(), config_.failover.self});
+                         records_.get_counters(), config_.failover.self, certificate_expiry_time_s_});
 }
 
 void Relay::find_records(std::string call_id, api::ResponseHandler handler) {

@@ -54,6 +54,8 @@ class Relay final : private api::Backend {
   ControlLoop control_;
   HeartbeatLoop heartbeat_;
   ng::Service ng_service_;
+  // A copy, because the API's threads may collect the metrics before the constructor of api_server_ has returned.
+  std::atomic<std::int64_t> certificate_expiry_time_s_ = 0;
   api::Server api_server_;
   // Last, so that they stop before anything that they use is destroyed.
   std::vector<std::jthread> threads_;

@@ -255,6 +255,8 @@ TEST_F(Ctl, VerifiesTlsAndRefusesDowngrade) {
   ASSERT_EQ(openssl.wait_for_exit(), 0);
   config.relays[0].api_url = url;
   const api::Server tls_server(config, backend);
+  // openssl issues it for 30 days.
+  EXPECT_NEAR(tls_server.get_certificate_expiry_time_s(), std::time(nullptr) + 30 * 86400, 600);
   url = fmt::format("https://127.0.0.1:{}", tls_server.get_port());
   EXPECT_THAT(run_command("status"), HasSubstr("certificate verify failed"));
   EXPECT_THAT(run_command("status --ca-file " + config.tls_certificate_file), HasSubstr("relay-0"));

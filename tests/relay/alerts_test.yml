@@ -222,3 +222,10 @@ tests:
       - {expr: 'count(ALERTS{alertname=~"PomonaPacket.*"})', eval_time: 100m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="PomonaPacketLoadHigh",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
       - {expr: 'count(ALERTS{alertname="PomonaPacketOverload",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}
+  - interval: 1m
+    input_series:
+      # 30 days and 110 minutes.
+      - {series: 'pomona_certificate_expiry_timestamp_seconds{group="0",instance="a"}', values: 2598600x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PomonaCertificateExpiring"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PomonaCertificateExpiring",alertstate="firing"})', eval_time: 120m, exp_samples: [value: 1]}

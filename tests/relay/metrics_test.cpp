@@ -15,6 +15,7 @@ using testing::HasSubstr;
 
 std::string format_sample() {
   MetricSources sources{.group = GroupId{3}};
+  sources.certificate_expiry_time_s = 1'800'000'000;
   sources.failover.peers.emplace_back();
   sources.control.sbcs.emplace_back();
   sources.failover.quorum.voters.push_back({.name = "witness-0"});
