@@ -14,6 +14,7 @@ If the voters in memory leave no majority with a disk, they count as before: aft
 | Option | Why not |
 |---|---|
 | Refuse to start without a disk | Release 0.3.0 documents such voters, and its lab keeps all state on a tmpfs. They could not be upgraded host by host |
+| Wait for every listed disk even if they are a minority | `ctl recover` would then find each change. But one hung disk would stop a group that has no automatic recovery to lose |
 | Never count such a voter | With three disks, one crash would stop all requests. Without any, none would be answered |
 
 **Cost.** If the disks are a bare majority, one hung disk stops responses.

@@ -362,7 +362,7 @@ void Controller::run_round(TimePoint now) {
   responses_.send_due_barrier();
   effects_.send_to_dataplane(dataplane::SendProbes{++last_probe_});
   if (executor_) active_->outages.finish_round(effects_.has_lease(assignment_.epoch));
-  if (executor_ && active_->outages.awaits_other_groups() &&
+  if (executor_ && active_->outages.may_have_waiting_legs() &&
       active_->claims.get_node().get_membership().has_heard_all_peers())
     active_->outages.resume_waiting_legs();
   if (dataplane_role_.is_active) {

@@ -12,6 +12,7 @@ void decode_leg(const proto::LegState& state, const LegDescription& description,
   leg.is_detached = state.is_detached();
   leg.is_rtcp_detached = state.is_rtcp_detached();
   leg.is_unconfirmed = state.is_unconfirmed();
+  leg.awaits_groups = state.awaits_groups();
   leg.is_claim_pending = state.is_claim_pending();
   leg.challenge_number = state.challenge_number();
 }
@@ -96,6 +97,7 @@ void encode_rule(const Rule& rule, proto::PutRule& command) {
     state.set_is_detached(leg.is_detached);
     state.set_is_rtcp_detached(leg.is_rtcp_detached);
     state.set_is_unconfirmed(leg.is_unconfirmed);
+    state.set_awaits_groups(leg.awaits_groups);
     state.set_is_claim_pending(leg.is_claim_pending);
     state.set_challenge_number(leg.challenge_number);
   }

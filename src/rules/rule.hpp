@@ -58,6 +58,8 @@ struct Leg : LegDescription {
   bool is_claim_pending : 1 = false;
   // See LegState.challenge_number.
   std::uint8_t challenge_number : 6 = 0;
+  // See LegState.awaits_groups.
+  bool awaits_groups = false;
   LegSlot slot{};
   Ssrc ssrc{};
   EncodedMapping mapping;

@@ -112,7 +112,8 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
     case proto::Command::kMarkAllUnconfirmed: {
       const Bytes bitmap = to_bytes(command.mark_all_unconfirmed());
       for (std::uint32_t slot = 0; slot < 8 * bitmap.size(); ++slot) {
-        if ((bitmap[slot / 8] >> slot % 8 & 1) != 0) set_unconfirmed(LegSlot{slot}, true, observer);
+        if ((bitmap[slot / 8] >> slot % 8 & 1) != 0)
+          set_unconfirmed(LegSlot{slot}, true, observer, command.awaits_groups());
       }
       return;
     }
@@ -340,9 +341,10 @@ void RuleTable::detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observe
   }
 }
 
-void RuleTable::set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer) {
+void RuleTable::set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer, bool awaits_groups) {
   Rule& rule = modify_rule(slot);
   rule.get_leg(slot).is_unconfirmed = is_unconfirmed;
+  rule.get_leg(slot).awaits_groups = awaits_groups;
   observer.handle_rule_change(rule, rule.pin);
 }
 
@@ -350,6 +352,7 @@ void RuleTable::challenge_leg(LegSlot slot, TableObserver& observer) {
   Rule& rule = modify_rule(slot);
   Leg& leg = rule.get_leg(slot);
   leg.is_unconfirmed = true;
+  leg.awaits_groups = false;
   ++leg.challenge_number;
   observer.handle_rule_change(rule, rule.pin);
   for (const Endpoint endpoint : leg.list_held_endpoints()) observer.handle_endpoint_release(endpoint);

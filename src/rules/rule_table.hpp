@@ -152,7 +152,7 @@ class RuleTable {
   // Sets `flag`, which is is_detached or is_rtcp_detached.
   void detach_leg(LegSlot slot, bool Leg::*flag, TableObserver& observer);
   void release_leg(const Leg& leg, GroupTime now, TableObserver& observer);
-  void set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer);
+  void set_unconfirmed(LegSlot slot, bool is_unconfirmed, TableObserver& observer, bool awaits_groups = false);
   void challenge_leg(LegSlot slot, TableObserver& observer);
   void set_claim_pending(LegSlot slot, bool is_pending, TableObserver& observer);
   void void_claims(TableObserver& observer);

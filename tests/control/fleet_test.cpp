@@ -347,6 +347,23 @@ TEST_F(SharedEndpointTest, ClaimsOutlastARestartOfTheirHomeAndEndWithTheLastLeg)
   for (const auto& [group, call] : std::span(calls).last(2)) EXPECT_TRUE(get_leg(group, call).is_detached) << group;
 }
 
+TEST_F(FleetTest, SilentLegThatWaitsForAnotherGroupResumesAfterATakeover) {
+  const proto::Call silent = describe_call(1, get_endpoint(0));
+  ASSERT_EQ(execute_request(1, CreateCall{silent}).outcome, Outcome::ok);
+  environment.checker.set_permits_outages(true);
+  for (const std::size_t group : {1, 2}) stop_group(group);
+  scheduler.advance_time(1s);
+  for (std::size_t relay = 0; relay < environment.topology.relay_count; ++relay)
+    cluster.start_process(environment.topology.get_relay_host(1, relay));
+  scheduler.advance_time(2s);
+  cluster.kill_process(cluster.get_active_host(1));
+  scheduler.advance_time(1s);
+  EXPECT_FALSE(is_sending(1, silent));
+  ASSERT_EQ(execute_request(0, control::DeclareGroupGone{GroupId{2}}).outcome, Outcome::ok);
+  scheduler.advance_time(500ms);
+  EXPECT_TRUE(is_sending(1, silent));
+}
+
 TEST_F(FleetTest, GroupThatMayHaveBeenDeclaredGoneWaitsForItsSbcOrForAllGroups) {
   const Topology& topology = environment.topology;
   const proto::Call stale = create_call(1, get_endpoint(0));

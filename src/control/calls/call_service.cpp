@@ -155,6 +155,7 @@ void CallService::reattach_leg(const proto::UndoRecord::DetachedLeg& detached) {
   rules::encode_rule(*rule, state);
   apply_endpoint_claim(table_, *rule, leg, leg, EndpointClaim::wait, *state.mutable_legs(index));
   state.mutable_legs(index)->set_is_unconfirmed(leg.is_unconfirmed);
+  state.mutable_legs(index)->set_awaits_groups(leg.awaits_groups);
   state.set_version(rule->version + kRollbackVersionStep);
   put_rule(std::move(state), call, {rule->pin, rule->direct_token}, Fingerprint::none);
 }

@@ -64,6 +64,7 @@ void apply_endpoint_claim(const rules::RuleTable& table, const rules::Rule& rule
   if (renews_remote) {
     state.set_is_detached(yields_endpoint(description.remote));
     state.clear_is_unconfirmed();
+    state.clear_awaits_groups();
   }
   if (renews_remote || description.remote_rtcp != leg.remote_rtcp) {
     state.set_is_rtcp_detached(yields_endpoint(description.remote_rtcp));

@@ -31,12 +31,17 @@ void OutageMonitor::begin_epoch(bool has_lost_changes, bool has_lost_claims, Fea
   const GroupTime entry_time = state_.get_table().get_entry_time();
   // An active of an earlier release appends nothing while it is idle.
   service_time_ = feature_level >= FeatureLevel::release_0_3 && entry_time > 0s ? entry_time : state_.get_time();
-  const bool may_be_gone = state_.get_table().get_claims().has_other_groups() &&
+  const bool may_be_gone = feature_level >= FeatureLevel::release_0_3_1 &&
+                           state_.get_table().get_claims().has_other_groups() &&
                            state_.get_time() - service_time_ > get_claim_timeout(config_);
   if (has_lost_changes) suspend_legs(/*includes_silent_legs=*/true);
   if (is_outage_duration_unknown_ || has_lost_claims) suspend_legs(/*includes_silent_legs=*/false);
   check_outage_duration();
-  if (may_be_gone) waiting_legs_ = suspend_legs(/*includes_silent_legs=*/true);
+  if (may_be_gone) suspend_legs(/*includes_silent_legs=*/true, /*awaits_groups=*/true);
+  // The other groups may have left since the legs began to wait.
+  const proto::FleetState& fleet = state_.get_table().get_claims().get_fleet();
+  if (fleet.members_size() + fleet.former_members_size() > 1)
+    unchecked_slot_count_ = state_.get_table().get_slots().first_unused_slot;
   if (state_.get_table().get_revision() != first_revision) activation_revision_ = state_.get_table().get_revision();
 }
 
@@ -52,41 +57,33 @@ void OutageMonitor::finish_round(bool has_lease) {
 
 // If the group was declared gone, the legs lack their claims by now, and send nothing without them.
 void OutageMonitor::resume_waiting_legs() {
-  constexpr std::size_t kMaxLegsPerRound = 4096;
-  for (std::size_t count = 0; count < kMaxLegsPerRound && !waiting_legs_.empty(); ++count, waiting_legs_.pop_back()) {
-    const SuspendedLeg& suspended = waiting_legs_.back();
-    const rules::Rule* rule = state_.get_table().find_rule(suspended.slot);
-    if (rule == nullptr) continue;
-    const rules::Leg& leg = rule->get_leg(suspended.slot);
-    if (!leg.is_unconfirmed || leg.ssrc != suspended.ssrc || leg.remote != suspended.remote ||
-        leg.challenge_number != suspended.challenge_number)
-      continue;
-    state_.execute_command([&](proto::Command& command) { command.set_confirm_leg(to_underlying(leg.slot)); });
+  constexpr std::size_t kMaxSlotsPerRound = 1024;
+  for (std::size_t count = 0; count < kMaxSlotsPerRound && unchecked_slot_count_ > 0; ++count) {
+    const LegSlot slot{--unchecked_slot_count_};
+    const rules::Rule* rule = state_.get_table().find_rule(slot);
+    if (rule == nullptr || !rule->get_leg(slot).awaits_groups) continue;
+    state_.execute_command([&](proto::Command& command) { command.set_confirm_leg(to_underlying(slot)); });
   }
-  if (waiting_legs_.empty()) waiting_legs_.shrink_to_fit();
 }
 
 // A teardown that is lost in a shorter outage leaves its call no longer than any other lost teardown does.
 void OutageMonitor::check_outage_duration() {
-  if (state_.get_time() - service_time_ <= config_.idle_timeout) return;
-  waiting_legs_.clear();
-  suspend_legs(/*includes_silent_legs=*/false);
+  if (state_.get_time() - service_time_ > config_.idle_timeout) suspend_legs(/*includes_silent_legs=*/false);
 }
 
 // One entry marks all the legs, so that a successor has all of them or none. Only a bitmap fits for every table.
-std::vector<OutageMonitor::SuspendedLeg> OutageMonitor::suspend_legs(bool includes_silent_legs) {
+void OutageMonitor::suspend_legs(bool includes_silent_legs, bool awaits_groups) {
   service_time_ = state_.get_time();
   const rules::RuleTable& table = state_.get_table();
   std::string bitmap;
-  std::vector<SuspendedLeg> legs;
   for (std::uint32_t slot = 0; slot < table.get_slots().first_unused_slot; ++slot) {
     const rules::Rule* rule = table.find_rule(LegSlot{slot});
     if (rule == nullptr) continue;
     const rules::Leg& leg = rule->get_leg(LegSlot{slot});
     const bool is_sending = leg.direction == proto::SENDRECV || leg.direction == proto::SENDONLY;
+    const bool is_suspended = leg.is_unconfirmed && (awaits_groups || !leg.awaits_groups);
     // A detached leg counts too, because the revert of a tentative change attaches it again.
-    if (!leg.remote.is_specified() || leg.is_unconfirmed || !(includes_silent_legs || is_sending)) continue;
-    legs.push_back({leg.slot, leg.ssrc, leg.remote, leg.challenge_number});
+    if (!leg.remote.is_specified() || is_suspended || !(includes_silent_legs || is_sending)) continue;
     if (feature_level_ < FeatureLevel::release_0_3_1) {
       state_.execute_command([&](proto::Command& command) { command.set_mark_unconfirmed(slot); });
     } else {
@@ -94,9 +91,11 @@ std::vector<OutageMonitor::SuspendedLeg> OutageMonitor::suspend_legs(bool includ
       bitmap.back() = static_cast<char>(bitmap.back() | 1 << slot % 8);
     }
   }
-  if (!bitmap.empty())
-    state_.execute_command([&](proto::Command& command) { command.set_mark_all_unconfirmed(bitmap); });
-  return legs;
+  if (bitmap.empty()) return;
+  state_.execute_command([&](proto::Command& command) {
+    command.set_mark_all_unconfirmed(bitmap);
+    command.set_awaits_groups(awaits_groups);
+  });
 }
 
 }  // namespace pomona::control

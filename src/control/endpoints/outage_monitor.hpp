@@ -23,25 +23,16 @@ class OutageMonitor {
   // each whose SBC sends.
   void begin_epoch(bool has_lost_changes, bool has_lost_claims, FeatureLevel feature_level);
   void finish_round(bool has_lease);
-  // After an outage in which another group may have declared this one gone, its legs wait too. Call this for each round
-  // once all other groups have answered.
-  bool awaits_other_groups() const { return !waiting_legs_.empty(); }
+  // After an outage in which another group may have declared this one gone, its legs wait too, also in later epochs.
+  // Once all other groups have answered this active, call resume_waiting_legs in each round while this is true.
+  bool may_have_waiting_legs() const { return unchecked_slot_count_ > 0; }
   void resume_waiting_legs();
   // Returns the revision that has to be committed before the relay may forward.
   rules::Revision get_activation_revision() const { return activation_revision_; }
 
  private:
-  // A leg as it was when it was suspended.
-  struct SuspendedLeg {
-    LegSlot slot{};
-    Ssrc ssrc{};
-    Endpoint remote;
-    std::uint8_t challenge_number = 0;
-  };
-
   void check_outage_duration();
-  // Returns the legs that were not suspended before.
-  std::vector<SuspendedLeg> suspend_legs(bool includes_silent_legs);
+  void suspend_legs(bool includes_silent_legs, bool awaits_groups = false);
 
   const Config& config_;
   ReplicatedTable& state_;
@@ -52,8 +43,8 @@ class OutageMonitor {
   rules::Revision activation_revision_ = 0;
   // The group time does not show how long the outage before this epoch has lasted.
   bool is_outage_duration_unknown_ = false;
-  // They are suspended only until the other groups have answered. A successor leaves them so, until their SBCs send.
-  std::vector<SuspendedLeg> waiting_legs_;
+  // The legs in the slots below it may have Leg::awaits_groups.
+  std::uint32_t unchecked_slot_count_ = 0;
 };
 
 }  // namespace pomona::control
