@@ -109,6 +109,7 @@ void CallSession::disconnect_leg(proto::Leg& leg) {
 ForwardedMedia CallSession::forward_media(const SdpEvent& sdp, proto::Media media) {
   const DialogMatch sender = sdp.event.sender;
   if (!sdp.options.label.empty()) sender.get_from_party().set_label(sdp.options.label);
+  if (!sdp.options.to_label.empty()) sender.get_to_party().set_label(sdp.options.to_label);
   proto::ForwardedVersion& version = *sender.get_from_party().mutable_forwarded_version();
   set_origin_options(version, sdp.options, sdp.event.is_in_dialog);
   const sdp::OriginChanges origin = update_session_version(version, sdp.description, media);

@@ -50,6 +50,7 @@ class CallSession {
   // Since the Unix epoch.
   std::chrono::seconds get_creation_time() const { return std::chrono::seconds(state_.creation_time_s()); }
   Duration get_last_signal_time() const { return std::chrono::milliseconds(state_.last_signal_time_ms()); }
+  void normalize_tags(DialogKeys& keys) const { dialogs_.normalize_tags(keys); }
   // Returns the offer that `command` answers, which is empty if it answers none.
   const proto::Offer& get_answered_offer(const Command& command) const;
   // Returns the tombstone keys of each dialog that was answered or accepted, or has ended, and of each first INVITE.

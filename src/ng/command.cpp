@@ -135,7 +135,8 @@ Result<> read_member(std::string_view key, const json::value& value, Command& co
         command.media.read_key(key, value.is_string() ? std::string(value.get_string()) : json::serialize(value));
     if (!is_read || *is_read) return is_read.map([](bool) {});
   }
-  if (std::ranges::count(kDescriptiveKeys, key) > 0) return {};
+  const bool is_to_label = key == "to-label" && command.type == Command::Type::offer;
+  if (!is_to_label && std::ranges::count(kDescriptiveKeys, key) > 0) return {};
   if (const auto read_value = find_value(kSipKeyReaders, key)) {
     if (value.is_string()) return (*read_value)(value.get_string(), command.sip);
     if (value.is_number()) return (*read_value)(json::serialize(value), command.sip);
@@ -145,9 +146,9 @@ Result<> read_member(std::string_view key, const json::value& value, Command& co
     command.options.set_recording_metadata(value.get_string());
     return {};
   }
-  if (key == "label" || key == "from-label") {
+  if (key == "label" || key == "from-label" || is_to_label) {
     if (value.is_string() && api::validate_identifier(key, value.get_string())) {
-      command.options.label = std::string_view(value.get_string());
+      (is_to_label ? command.options.to_label : command.options.label) = std::string_view(value.get_string());
     } else if (value != "") {
       command.options.ignored_flags.emplace_back("a label that is not up to 256 printable ASCII characters");
     }

@@ -1,5 +1,6 @@
 #include "ng/dialog_set.hpp"
 
+#include "common/text.hpp"
 #include "ng/offer_transaction.hpp"
 #include "ng/request_list.hpp"
 #include "ng/session_version.hpp"
@@ -58,6 +59,15 @@ DialogMatch resolve_equal_tags(DialogMatch match, bool is_answer, const std::str
                       is_answer && transaction.state() == proto::OfferTransaction::PENDING};
   };
   return {match.dialog, list_evidence(1) > list_evidence(0) ? 1 : 0};
+}
+
+void DialogSet::normalize_tags(DialogKeys& keys) const {
+  for (std::string* tag : {&keys.from_tag, &keys.to_tag}) {
+    if (find_match([&](DialogMatch match) { return match.get_from_party().tag() == *tag; })) continue;
+    const auto known =
+        find_match([&](DialogMatch match) { return equals_ignoring_case(match.get_from_party().tag(), *tag); });
+    if (known) *tag = known->get_from_party().tag();
+  }
 }
 
 std::optional<DialogMatch> DialogSet::find_dialog(const DialogKeys& keys) const {

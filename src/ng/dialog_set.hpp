@@ -65,6 +65,8 @@ class DialogSet {
     return std::nullopt;
   }
 
+  // Gives each tag that differs from a known one only in case, which SIP ignores, the spelling of that one.
+  void normalize_tags(DialogKeys& keys) const;
   // Without a to-tag, the from-tag alone must match.
   std::optional<DialogMatch> find_dialog(const DialogKeys& keys) const;
   // Returns the dialog of an answer, or another one that has its offer.

@@ -60,6 +60,8 @@ struct Options {
   std::string recording_metadata;
   // Printable ASCII. With an SDP, it names the sender in statistics and records.
   std::string label;
+  // Of the receiver of an offer.
+  std::string to_label;
   std::optional<bool> is_avpf;
   std::optional<bool> requires_engine;
   std::optional<std::uint32_t> cost;

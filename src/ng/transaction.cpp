@@ -85,6 +85,7 @@ Transaction::Step Transaction::handle_read(const control::CallRecord* record) {
   CallSession session = record != nullptr
                             ? CallSession(*record)
                             : CallSession(command_.call_id, std::chrono::floor<std::chrono::seconds>(now_));
+  session.normalize_tags(command_.keys);
   const bool reports_response =
       command_.has_sip_keys() ? command_.sip.is_response : options.is_final || options.is_provisional;
   if (command_.type == Type::query && !reports_response && !command_.reports_further_target() && !options.is_probe)

@@ -250,6 +250,14 @@ TEST_F(SipKeys, FinalResponseWithANewTagContinuesTheEarlyDialog) {
   EXPECT_THAT(get_remote_ports(), IsEmpty());
 }
 
+TEST_F(SipKeys, CaseOfATagIsIgnored) {
+  forward(invite_);
+  forward(make_request("INVITE", 1, "", "A", "").make_response(200, make_sdp(5000), "b"));
+  EXPECT_THAT(get_remote_ports(), ElementsAre(4000, 5000));
+  forward(make_request("BYE", 1, "", "B", "A"));
+  EXPECT_THAT(get_remote_ports(), IsEmpty());
+}
+
 TEST_F(SipKeys, SidesWithEqualTagsAreToldApart) {
   forward(invite_);
   forward(invite_.make_response(200, make_sdp(5000), "a"));
