@@ -365,7 +365,7 @@ RelayConfig read_relay_config(const Table& root) {
   read_sbc_limits(root, config.control.sbc_limits);
   read_ng(root.get_table("ng"), config);
   // Off by default: it takes 0.9 cores on every relay, and saves little beside a sync. Turn it on with spare cores and
-  // disks that sync within 0.1 ms. See journal/setup-latency.md.
+  // disks that sync within 0.1 ms. See journal/setups-on-disk.md.
   config.control_busy_poll_duration = root.get_duration("control_busy_poll_us", 0ms, {0us, 5ms});
   read_timers(root.get_table("timers"), config);
   read_calls(root.get_table("calls"), config.control);
