@@ -1,5 +1,6 @@
 #include "lab/border/border_node.hpp"
 
+#include <algorithm>
 #include <future>
 
 #include "lab/border/call_scheduler.hpp"
@@ -23,9 +24,11 @@ class BorderNode final : public Node {
           workers_[get_steering_bucket(command.slot) % workers_.size()].post_command(command);
         }) {
     std::mt19937_64 draw_seed(plan.settings.seed << 16 | border.index);
+    const bool uses_ng = std::ranges::any_of(plan.scenario.traffic.mix,
+                                             [](const TrafficMix& mix) { return mix.signaling != Signaling::http; });
     for (std::size_t index = 0; index < port_->get_queue_count(); ++index) {
       workers_.emplace_back(border, port_->get_queue(index), arp_cache_, store_, draw_seed(),
-                            index == 0 ? &ng_socket_ : nullptr);
+                            index == 0 && uses_ng ? &ng_socket_ : nullptr);
     }
     signaling_thread_ = loop_.start_thread("border-calls");
   }

@@ -134,7 +134,10 @@ void MediaWorker::handle_request(Bytes frame) {
   const packet::EthernetFrame ethernet = packet::parse_ethernet(frame).value();
   if (ethernet.ether_type == packet::EtherType::arp) return handle_arp(ethernet.payload);
   const packet::Ipv4Packet ipv4 = packet::parse_ipv4(ethernet.payload).value();
-  if (ipv4.header.protocol == packet::IpProtocol::udp && ng_socket_ != nullptr) return ng_socket_->receive_packet(ipv4);
+  if (ipv4.header.protocol == packet::IpProtocol::udp) {
+    if (ng_socket_ == nullptr || !ng_socket_->receive_packet(ipv4)) traffic_.record_signaling_message(get_lab_time());
+    return;
+  }
   const auto reply = packet::build_echo_reply(ethernet.header, ipv4, mac_address_);
   if (!reply.empty()) std::ranges::copy(reply, allocate_frame(reply.size()));
 }

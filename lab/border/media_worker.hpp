@@ -15,7 +15,7 @@ namespace pomona::lab {
 
 class MediaWorker {
  public:
-  // Only the worker of queue 0 has an `ng_socket`.
+  // Only the worker of queue 0 has an `ng_socket`, and only if the scenario has ng calls.
   MediaWorker(const BorderPlan& border, port::Queue& queue, ArpCache& arp_cache, RecordStore& store, std::uint64_t seed,
               NgSocket* ng_socket);
 

@@ -90,6 +90,16 @@ std::optional<Endpoint> find_sdp_endpoint(std::string_view sdp) {
   return endpoint && endpoint->port != 0 ? std::optional(*endpoint) : std::nullopt;
 }
 
+// Only the first offer has a result of its own for a refusal, so that of another command shows only in its reason.
+bool is_refusal(std::string_view reason) {
+  constexpr auto kPhrases = std::to_array<std::string_view>(
+      {"too many requests", "queue is full", "commands are in progress", "refused before", "does not have the log",
+       "no confirmed standby", "journal cannot be saved", "outcome is unknown", "no free capacity", "no engine",
+       "no other could take it", "would exceed", "claim"});
+  return std::ranges::any_of(
+      kPhrases, [reason](std::string_view phrase) { return reason.find(phrase) != std::string_view::npos; });
+}
+
 }  // namespace
 
 std::string format_ng_call_id(const CallProfile& profile) {
@@ -164,8 +174,7 @@ std::optional<NgReply> parse_ng_reply(std::string_view datagram) {
     reply.status = 404;
   } else if (result == "ok") {
     reply.status = 200;
-  } else if (result == "load limit" || (result == "error" && get_sip_message(reply.cookie) != SipMessage::invite)) {
-    // Only the first offer has a result of its own for a refusal.
+  } else if (result == "load limit" || (get_sip_message(reply.cookie) != SipMessage::invite && is_refusal(problem))) {
     reply.status = 503;
   }
   if (const std::string_view sdp = get_string("sdp"); !sdp.empty()) reply.virtual_endpoint = find_sdp_endpoint(sdp);

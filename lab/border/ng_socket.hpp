@@ -30,8 +30,9 @@ class NgSocket {
   // The media thread calls these.
   bool awaits_reply() const { return awaits_reply_; }
   std::vector<Datagram> take_requests();
-  // Drops a datagram whose fragments are not consecutive. Its request is repeated.
-  void receive_packet(const packet::Ipv4Packet& ipv4);
+  // Drops a datagram whose fragments are not consecutive. Its request is repeated. Returns false for a whole datagram
+  // that lacks a valid checksum, a numeric cookie or a result.
+  bool receive_packet(const packet::Ipv4Packet& ipv4);
   void deliver_replies();
 
  private:

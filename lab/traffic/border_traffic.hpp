@@ -32,6 +32,11 @@ class BorderTraffic {
   void receive_frames(std::span<const MutableBytes> frames, TimePoint now,
                       const std::function<void(Bytes)>& handle_request);
 
+  // For a frame that `handle_request` has found to be no ng reply.
+  void record_signaling_message(TimePoint now) {
+    legs_.get_recorder().record_anomaly({Anomaly::signaling_message, kNoStream, now});
+  }
+
   // Call it whenever the receive queue is empty. A frame may have arrived at any time since the last call, so also
   // before an acknowledgment that replaced its leg.
   void mark_queue_empty();
