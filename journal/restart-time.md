@@ -50,3 +50,10 @@ The process needs another 60 to 90 ms before that. The limit, if only the decodi
 To spare the machine, the ng scenario first had most calls at a tenth of the packet rate. Audio then did not resume for seconds: the log showed 300,000 mappings per second, hardly any of them twice, from two saturated workers.
 By the code, a stream that sends every 200 ms cannot show that it continues, and waits for a new anchor. The scenario now has the real rate, but a restart with mostly sparse streams remains a hard case.
 
+## What stands in the way
+
+With 120,000 ng calls at the real rate and 2,000 setups/s, the active loaded its journal in 651 ms, and the last stream resumed 0.99 s after the restart, in one run. That was before the file stayed mapped,
+and before the workers became cheaper; they were saturated for the next seconds. One thread still inserts every rule and passes every leg to the workers, and no function has 10% of its time.
+Reaching 500 ms needs a table whose indexes several threads can fill, or workers that read their legs from the decoder.
+
+A snapshot is below 50 MiB, but the journal is not while calls change: at 2,000 setups/s it had 82 to 94 MiB.

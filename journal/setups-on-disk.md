@@ -91,3 +91,11 @@ The control thread is saturated, so latency is the length of its queue. No funct
 
 One batch has up to 256 requests, and jemalloc caches at most 200 objects of a size, and none above 32 KiB.
 
+## What stands in the way
+
+| Target | Result | Obstacle |
+|---|---|---|
+| 5 ms at 2,000/s, HTTP | 7.4 ms | Two commits and a sync on a disk whose own p99 is 1.5 to 5 ms. Half of the intervals of 200 ms were below 5 ms |
+| The same, ng | 13 ms for both commands | Two syncs and four crossings of the segment give a median of 8 ms, with a control thread that is 87% busy |
+| 20 ms at 50,000/s, HTTP | 34 ms | The control thread is saturated. Its next largest part, TLS and TCP, would have to move to another thread |
+| The same, ng | Not reached: before these changes, 20,000/s overloaded the relay | The control thread was saturated, and each of the three ng threads 70% busy |
