@@ -1,6 +1,8 @@
 #include "lab/segment/segment.hpp"
 
+#include <linux/filter.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 
@@ -12,6 +14,19 @@ constexpr int kMaxDrainBatchCount = 2048;
 // Each round sends one partial datagram per output, for about 6 us each, so rounds with many outputs are less frequent.
 constexpr Duration kIntervalPerOutput = 40us;
 constexpr Duration kDropLogInterval = 1s;
+
+// An attachment's socket shares the endpoint, and could otherwise take another queue's first datagram before it is
+// connected. The kernel accepts the program only from a socket that was bound with SO_REUSEPORT.
+void steer_unknown_senders_to(const port::DatagramSocket& listener) {
+  port::DatagramSocket socket(port::kDefaultReceiveBufferSize);
+  socket.enable_port_reuse();
+  socket.bind_to(listener.get_local_endpoint());
+  sock_filter select_first_socket{.code = BPF_RET | BPF_K, .jt = 0, .jf = 0, .k = 0};
+  const sock_fprog program{.len = 1, .filter = &select_first_socket};
+  port::check_system_call(
+      setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)),
+      "steer new queues to the segment's listener");
+}
 
 std::string format_drops(const SegmentCounters& counters) {
   std::string text;
@@ -36,6 +51,7 @@ Segment::Segment(SegmentConfig config)
   listener_.bind_to(config_.endpoint);
   listener_.enable_port_reuse();
   listener_.enable_timestamps();
+  steer_unknown_senders_to(listener_);
   if (!config_.epoch_file.empty()) {
     epoch_writer_.emplace(config_.epoch_file, [this] { return switch_.get_guard().get_epochs(); });
   }

@@ -125,6 +125,14 @@ TEST_P(SegmentTest, SilentPortsAttachToASegmentWithoutState) {
   expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
 }
 
+TEST_P(SegmentTest, SocketThatIsNotConnectedYetTakesNoDatagramOfAnotherQueue) {
+  port::DatagramSocket socket(port::kDefaultReceiveBufferSize);
+  socket.enable_port_reuse();
+  socket.bind_to(config.endpoint);
+  const auto port = open_port(3, 16);
+  wait_for_attachments(7 + 16);
+}
+
 TEST_P(SegmentTest, KeepsAttachmentsAndEpochAcrossARestart) {
   expect_delivery_to_host(build_announcement(make_broadcast_header(0), 5));
   segment.emplace(config);
