@@ -8,4 +8,6 @@
 
 **Fix.** That view drops the journals of removed witnesses, if the rest are a quorum.
 
+My first test passed without the fix, because a witness's journal is evicted before the change unless the old voters' quorum needs it.
+
 **Test.** `VoterChangeTest.ViewThatRemovesAWitnessDoesNotListItsJournal`.

@@ -46,12 +46,15 @@ TEST_F(VoterChangeTest, VotersChangeOnlyOnceEveryRunningRelayAgrees) {
                                "next_voters=relay-0,relay-1,relay-2,witness-3\n"));
 }
 
+// Without relay 2, the quorum of the old voters needs one witness's journal until the change ends.
 TEST_F(VoterChangeTest, ViewThatRemovesAWitnessDoesNotListItsJournal) {
-  const VoterId witness = initial_view.voters.current.back().id;
-  ASSERT_TRUE(initial_view.journals.contains(witness));
-  configure_voters({4}, false);
-  ASSERT_LT(wait_until([&] { return !chosen_view.voters.contains(witness); }), 100ms);
-  EXPECT_FALSE(chosen_view.journals.contains(witness));
+  kill_node(2);
+  advance_time(500ms);
+  for (const int relay_index : {0, 1}) {
+    for (const int index : {3, 4}) set_voter_configured(relay_index, index, false);
+  }
+  ASSERT_LT(wait_until([&] { return count_voters() == 3; }), 1s);
+  EXPECT_EQ(chosen_view.journals.size(), 2U);
 }
 
 TEST_F(VoterChangeTest, GroupShrinksToOneVoterWithoutInterruptingTheLease) {
