@@ -40,6 +40,7 @@ Response to_response(const json::object& reply) {
   // Within a dialog, only its text tells a refusal from other errors.
   const std::string reason = get_text(reply, "error-reason");
   if (reason.find("cannot be claimed") != std::string::npos) return {Outcome::claim_unavailable, reason};
+  if (reason.find("the engines refuse") != std::string::npos) return {Outcome::engine_refused, reason};
   const bool is_refusal = reason.ends_with("was refused before") || find_outage(reason).has_value();
   return {is_refusal ? Outcome::overloaded : Outcome::invalid, reason};
 }
