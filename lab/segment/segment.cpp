@@ -1,8 +1,6 @@
 #include "lab/segment/segment.hpp"
 
-#include <linux/filter.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 
@@ -14,19 +12,6 @@ constexpr int kMaxDrainBatchCount = 2048;
 // Each round sends one partial datagram per output, for about 6 us each, so rounds with many outputs are less frequent.
 constexpr Duration kIntervalPerOutput = 40us;
 constexpr Duration kDropLogInterval = 1s;
-
-// An attachment's socket shares the endpoint, and could otherwise take another queue's first datagram before it is
-// connected. The kernel accepts the program only from a socket that was bound with SO_REUSEPORT.
-void steer_unknown_senders_to(const port::DatagramSocket& listener) {
-  port::DatagramSocket socket(port::kDefaultReceiveBufferSize);
-  socket.enable_port_reuse();
-  socket.bind_to(listener.get_local_endpoint());
-  sock_filter select_first_socket{.code = BPF_RET | BPF_K, .jt = 0, .jf = 0, .k = 0};
-  const sock_fprog program{.len = 1, .filter = &select_first_socket};
-  port::check_system_call(
-      setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)),
-      "steer new queues to the segment's listener");
-}
 
 std::string format_drops(const SegmentCounters& counters) {
   std::string text;
@@ -51,7 +36,6 @@ Segment::Segment(SegmentConfig config)
   listener_.bind_to(config_.endpoint);
   listener_.enable_port_reuse();
   listener_.enable_timestamps();
-  steer_unknown_senders_to(listener_);
   if (!config_.epoch_file.empty()) {
     epoch_writer_.emplace(config_.epoch_file, [this] { return switch_.get_guard().get_epochs(); });
   }
@@ -176,15 +160,19 @@ void Segment::run_listener(const std::stop_token& stop) {
 }
 
 // The workers stay locked until the listener is empty, so that a queue's first datagrams precede those in its socket.
+// Between bind and connect, that socket gets the datagrams of all unknown queues, so it is read here too.
 void Segment::accept_datagrams(port::DatagramReceiver& receiver) {
   auto datagrams = receiver.receive_datagrams(listener_);
   if (datagrams.empty()) return;
   const auto locks = lock_workers(workers_.size());
+  std::vector<const Attachment*> new_inputs;
   for (int batch_count = 1; !datagrams.empty(); ++batch_count) {
     for (const auto& [source, bytes, arrival_time] : datagrams) {
       const auto header = port::parse_datagram_header(bytes);
       const auto link_address = port::parse_shared_file_address(bytes);
+      const std::size_t previous_count = attached_queue_count_;
       Attachment* input = header ? attach_queue(*header, source, link_address) : nullptr;
+      if (input != nullptr && attached_queue_count_ != previous_count) new_inputs.push_back(input);
       if (input == nullptr) {
         ++rejected_datagram_count_;
       } else if (!link_address && bytes.size() > port::kDatagramHeaderSize) {
@@ -194,6 +182,11 @@ void Segment::accept_datagrams(port::DatagramReceiver& receiver) {
     }
     if (batch_count == kMaxDrainBatchCount) break;
     datagrams = receiver.receive_datagrams(listener_);
+    while (datagrams.empty() && !new_inputs.empty()) {
+      datagrams = receiver.receive_datagrams(*new_inputs.back()->socket);
+      // Once it has a datagram of its own queue, it is connected. That queue may never pause.
+      if (datagrams.empty() || datagrams.back().source == new_inputs.back()->remote) new_inputs.pop_back();
+    }
   }
   resolve_backlogs();
   for (const auto& input : attachments_) {

@@ -21,7 +21,7 @@ constexpr double kDatagramSizeWeight = 0.125;
 constexpr std::size_t kRingPartSize = 4096;
 
 bool verify_sender(Attachment& input, const port::ReceivedDatagram& datagram) {
-  // The socket may still have datagrams from the queue to which it was connected before.
+  // Between bind and connect, a socket can receive a datagram from another queue that is attaching.
   const auto header = port::parse_datagram_header(datagram.bytes);
   if (!header || datagram.source != input.remote) return false;
   if (header->queue == input.header.queue &&

@@ -125,12 +125,15 @@ TEST_P(SegmentTest, SilentPortsAttachToASegmentWithoutState) {
   expect_delivery_to_host(build_announcement(make_broadcast_header(0), 1));
 }
 
-TEST_P(SegmentTest, SocketThatIsNotConnectedYetTakesNoDatagramOfAnotherQueue) {
-  port::DatagramSocket socket(port::kDefaultReceiveBufferSize);
-  socket.enable_port_reuse();
-  socket.bind_to(config.endpoint);
-  const auto port = open_port(3, 16);
-  wait_for_attachments(7 + 16);
+TEST_P(SegmentTest, QueuesThatAttachTogetherNeedOnlyOneDatagramEach) {
+  constexpr std::uint8_t kPortCount = 200;
+  std::deque<port::DatagramSocket> sockets;
+  for (std::uint8_t index = 3; index < 3 + kPortCount; ++index) {
+    sockets.emplace_back(port::kMinDatagramSize).connect_to(config.endpoint);
+    const port::DatagramWriter writer({{make_mac_address(index), 0}, 1}, port::kMinDatagramSize);
+    sockets.back().send_datagram(writer.get_datagram());
+  }
+  wait_for_attachments(7 + kPortCount);
 }
 
 TEST_P(SegmentTest, KeepsAttachmentsAndEpochAcrossARestart) {
