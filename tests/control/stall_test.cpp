@@ -73,10 +73,10 @@ class FrequentSetupTest : public ClusterTest {
 // The last calls have no committed anchor at the crash.
 TEST_F(FrequentSetupTest, NewCallsLoseOnePacketInATakeover) {
   for (int count = 0; count < 200; ++count) {
-    ASSERT_EQ(start_call(border.describe_call(1)).outcome, Outcome::ok);
     scheduler.advance_time(1ms);
+    ASSERT_EQ(start_call(border.describe_bridge(Signaling::http)).outcome, Outcome::ok);
   }
-  environment.checker.set_expectations({.max_gap = 2 * kPtime});
+  environment.checker.set_expectations({.max_gap = kPtime + 10ms});
   cluster.kill_process(cluster.get_active_host());
   scheduler.advance_time(500ms);
   environment.checker.check_running_gaps();
