@@ -185,10 +185,7 @@ TimePoint Controller::poll(TimePoint now) {
   if (was_loading) load_time_ = now;
   release_responses(now);
   confirm_switchover_if_due(now);
-  if (active_) {
-    active_->claims.get_node().send_messages(active_->committed_revision,
-                                             active_->unsynced_responses.get_synced_revision());
-  }
+  if (active_) active_->claims.get_node().send_messages(active_->committed_revision);
   engine_outbox_.send_due_batches(now);
 
   failover::Progress progress = replica_.get_progress(now);
@@ -272,10 +269,10 @@ void Controller::start_serving(TimePoint now) {
     election_time_ = std::max(election_time_, now + (*end_time - state_.get_time()));
   state_.advance_revision(rules::get_first_revision(assignment_.epoch));
   active_->claims.apply_config(assignment_.feature_level);
-  // Other groups learn of a grant at its commit, and may have acknowledged a call that relies on it.
+  // Other groups learn of a grant or a revocation at its commit, and may have acknowledged a call that relies on it.
   if (assignment_.may_lack_commits) active_->claims.void_claims();
   const bool may_lack_grants = assignment_.may_lack_commits && get_table().get_claims().has_other_groups();
-  active_->outages.begin_epoch(assignment_.may_lack_changes, may_lack_grants, assignment_.feature_level);
+  active_->outages.begin_epoch(assignment_.may_lack_changes || may_lack_grants, assignment_.feature_level);
   advance_time(now);
   engine_links_.activate_links(assignment_.epoch);
   update_executor();
@@ -500,7 +497,6 @@ void Controller::send_peer_messages(TimePoint now) {
 void Controller::release_transaction(Transaction& transaction, TimePoint now) {
   uncommitted_response_count_ -= transaction.responses.size();
   active_->committed_revision = transaction.revision;
-  active_->unsynced_responses.add_entry(transaction.log_index, transaction.revision);
   // The data plane goes first: it should know a pin before the engine's first packet under it arrives.
   release_dataplane_commands(transaction);
   for (PendingEngineMessage& message : transaction.engine_messages)

@@ -35,13 +35,12 @@ void Node::poll(bool has_lease) {
 }
 
 void Node::finish_entry(std::span<const Endpoint> released_endpoints) {
-  if (!context_.claims.has_other_groups()) return context_.outbox.finish_entry({});
-  claimant_.release_endpoints(released_endpoints);
-  context_.outbox.finish_entry(released_endpoints);
+  if (context_.claims.has_other_groups()) claimant_.release_endpoints(released_endpoints);
+  context_.outbox.finish_entry();
 }
 
-void Node::send_messages(rules::Revision committed_revision, rules::Revision synced_revision) {
-  if (context_.claims.has_other_groups()) context_.outbox.send_messages(committed_revision, synced_revision);
+void Node::send_messages(rules::Revision committed_revision) {
+  if (context_.claims.has_other_groups()) context_.outbox.send_messages(committed_revision);
 }
 
 void Node::dispatch_message(GroupId sender, const Message& message) {

@@ -29,7 +29,7 @@ class Node {
   // Call it before a log entry is appended, with the endpoints that legs have released in it.
   void finish_entry(std::span<const Endpoint> released_endpoints);
   // Call it after the effects of the entries up to `committed_revision` have been released.
-  void send_messages(rules::Revision committed_revision, rules::Revision synced_revision);
+  void send_messages(rules::Revision committed_revision);
 
  private:
   void dispatch_message(GroupId sender, const Message& message);

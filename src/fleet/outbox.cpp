@@ -16,12 +16,8 @@ void Outbox::add_when_silent(GroupId receiver, Message message) {
   is_silent ? add_after_commit(receiver, std::move(message)) : add_after_drain(receiver, std::move(message));
 }
 
-void Outbox::finish_entry(std::span<const Endpoint> released_endpoints) {
+void Outbox::finish_entry() {
   const rules::RuleTable& table = host_.get_table();
-  for (const Endpoint endpoint : released_endpoints) {
-    unsynced_releases_.emplace_back(table.get_revision(), rules::pack_endpoint(endpoint));
-    release_revisions_[rules::pack_endpoint(endpoint)] = table.get_revision();
-  }
   if (!open_batch_.committed_messages.empty() || !open_batch_.drained_messages.empty()) {
     // Only an entry with a revision of its own shows that this relay was still the active.
     if (table.get_revision() == entry_start_revision_) {
@@ -33,28 +29,12 @@ void Outbox::finish_entry(std::span<const Endpoint> released_endpoints) {
   entry_start_revision_ = table.get_revision();
 }
 
-void Outbox::send_message(GroupId receiver, const Message& message) {
-  const Message::Type type = message.type();
-  const bool gives_up_endpoint = type == Message::GRANTED || type == Message::REVOKED || type == Message::RELEASE;
-  if (gives_up_endpoint && (first_revision_ || release_revisions_.contains(message.endpoint()))) return;
-  writer_.add_message(receiver, message);
-}
-
-void Outbox::send_messages(rules::Revision committed_revision, rules::Revision synced_revision) {
-  if (!first_drain_) {
-    first_drain_ = host_.start_drain();
-    first_revision_ = host_.get_table().get_revision();
-  }
-  if (first_revision_ <= synced_revision) first_revision_.reset();
-  for (; !unsynced_releases_.empty() && unsynced_releases_.front().first <= synced_revision;
-       unsynced_releases_.pop_front()) {
-    const auto entry = release_revisions_.find(unsynced_releases_.front().second);
-    if (entry != release_revisions_.end() && entry->second <= synced_revision) release_revisions_.erase(entry);
-  }
+void Outbox::send_messages(rules::Revision committed_revision) {
+  if (!first_drain_) first_drain_ = host_.start_drain();
   for (; !uncommitted_batches_.empty() && uncommitted_batches_.front().revision <= committed_revision;
        uncommitted_batches_.pop_front()) {
     Batch& batch = uncommitted_batches_.front();
-    for (const auto& [receiver, message] : batch.committed_messages) send_message(receiver, message);
+    for (const auto& [receiver, message] : batch.committed_messages) writer_.add_message(receiver, message);
     if (!batch.drained_messages.empty()) {
       draining_batches_.emplace_back(host_.start_drain(), std::move(batch.drained_messages));
     }
@@ -68,13 +48,13 @@ void Outbox::send_messages(rules::Revision committed_revision, rules::Revision s
           writer_.add_message(receiver, make_reply(message, Message::DRAINING));
         slow_messages_.push_back({number, receiver, std::move(message)});
       } else {
-        send_message(receiver, message);
+        writer_.add_message(receiver, message);
       }
     }
   }
   for (; !slow_messages_.empty() && host_.is_drain_finished(slow_messages_.front().drain_number);
        slow_messages_.pop_front()) {
-    send_message(slow_messages_.front().receiver, slow_messages_.front().message);
+    writer_.add_message(slow_messages_.front().receiver, slow_messages_.front().message);
   }
   writer_.send_datagrams([&](GroupId receiver, std::string payload) {
     if (const proto::FleetState::Member* member = host_.get_table().get_claims().find_member(receiver)) {

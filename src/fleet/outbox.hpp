@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 
 #include "fleet/datagram.hpp"
@@ -23,10 +21,10 @@ class Outbox {
   // For a reply which says that this group sends nothing to the message's endpoint. It waits only as long as necessary.
   void add_when_silent(GroupId receiver, Message message);
 
-  // Call it before a log entry is appended, with the endpoints that the entry's legs have released.
-  void finish_entry(std::span<const Endpoint> released_endpoints);
-  // Sends what no longer waits. A power loss can undo the changes after `synced_revision`.
-  void send_messages(rules::Revision committed_revision, rules::Revision synced_revision);
+  // Call it before a log entry is appended.
+  void finish_entry();
+  // Sends what no longer waits.
+  void send_messages(rules::Revision committed_revision);
 
  private:
   using Messages = std::vector<std::pair<GroupId, Message>>;
@@ -43,9 +41,6 @@ class Outbox {
     Message message;
   };
 
-  // Drops a message that gives up an endpoint which a power loss could return to a leg. Its request is repeated.
-  void send_message(GroupId receiver, const Message& message);
-
   Host& host_;
   DatagramWriter writer_;
   Batch open_batch_;
@@ -57,11 +52,6 @@ class Outbox {
   std::deque<SlowMessage> slow_messages_;
   // Covers the packets of earlier actives, whose last teardowns this relay may know only from a snapshot.
   std::optional<std::uint64_t> first_drain_;
-  // Likewise for their unsynced teardowns: the table's revision at that drain, until it is synced.
-  std::optional<rules::Revision> first_revision_;
-  // The packed endpoints whose release is not synced, oldest first, and the latest such revision of each.
-  std::deque<std::pair<rules::Revision, std::uint64_t>> unsynced_releases_;
-  absl::flat_hash_map<std::uint64_t, rules::Revision> release_revisions_;
 };
 
 }  // namespace pomona::fleet

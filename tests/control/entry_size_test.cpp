@@ -57,7 +57,7 @@ TEST_F(EntrySizeTest, SuspensionTakesOneBitPerLeg) {
       active.put_rule(state, call);
     }
     standby.apply_entry(active.take_entry());
-    OutageMonitor(config, active).begin_epoch(/*has_lost_changes=*/true, /*has_lost_claims=*/false, level);
+    OutageMonitor(config, active).begin_epoch(/*has_lost_changes=*/true, level);
     const std::string entry = active.take_entry();
     EXPECT_EQ(entry.size() < kLegCount / 8 + 64, level == FeatureLevel::release_0_3_1);
     standby.apply_entry(entry);

@@ -394,17 +394,6 @@ TEST_F(FleetTest, GroupThatMayHaveBeenDeclaredGoneWaitsForItsSbcOrForAllGroups) 
   EXPECT_TRUE(is_sending(1, silent));
 }
 
-TEST_F(FleetTest, ReceiveOnlyLegResumesAfterAStartFromDisk) {
-  proto::Call call = describe_call(1, get_endpoint(0));
-  call.mutable_legs(0)->set_direction(proto::RECVONLY);
-  ASSERT_EQ(execute_request(1, CreateCall{call}).outcome, Outcome::ok);
-  scheduler.advance_time(200ms);
-  environment.checker.set_permits_outages(true);
-  faults.cut_power(environment.topology.list_voter_hosts(1), 20ms);
-  scheduler.advance_time(3s);
-  EXPECT_TRUE(is_sending(1, call));
-}
-
 TEST_F(FleetTest, SetupThatRevokesAClaimWaitsForTheDrainOfASlowSbc) {
   const Topology& topology = environment.topology;
   environment.network.impairments[topology.get_border_host(2)].delay = 300ms;

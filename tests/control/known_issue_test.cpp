@@ -122,6 +122,21 @@ TEST_F(FleetIssueTest, KnownIssueActiveThatAloneCannotReachASmallSbcDoesNotHandO
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_handed_over), "has_handed_over");
 }
 
+TEST_F(FleetIssueTest, KnownIssueReceiveOnlyLegStaysMuteAfterAStartFromDisk) {
+  proto::Call call = describe_call(1, 0);
+  call.mutable_legs(0)->set_direction(proto::RECVONLY);
+  ASSERT_EQ(send_to_group(1, CreateCall{call}).outcome, Outcome::ok);
+  scheduler.advance_time(200ms);
+  environment.checker.set_permits_outages(true);
+  faults.cut_power(topology.list_voter_hosts(1), 20ms);
+  scheduler.advance_time(3s);
+  RelayProcess& active = cluster.get_relay(cluster.get_active_host(1));
+  const rules::Leg& leg = active.get_control_thread().get_controller().get_table().find_rule(call.id())->legs[0];
+  ASSERT_FALSE(leg.is_claim_pending);
+  const bool is_mute = leg.is_unconfirmed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_mute), "is_mute");
+}
+
 class PoolIssueTest : public GroupIssueTest {
  protected:
   PoolIssueTest() : GroupIssueTest({.group_count = 2, .engine_capacities = {36, 36, 36}}) {}

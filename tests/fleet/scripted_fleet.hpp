@@ -115,7 +115,7 @@ class ScriptedGroup final : private Host, private rules::TableObserver {
       committed_count_ = log_.size();
       committed_revision_ = table->get_revision();
     }
-    node->send_messages(committed_revision_, committed_revision_);
+    node->send_messages(committed_revision_);
   }
 
   std::size_t get_committed_count() const { return committed_count_; }

@@ -11,8 +11,6 @@ void SyncQueue::add_response(PendingResponse pending, replication::LogIndex log_
 void SyncQueue::release_responses(replication::LogIndex synced_index,
                                   absl::FunctionRef<void(PendingResponse)> pass_response,
                                   absl::FunctionRef<std::string()> describe_failure, TimePoint now) {
-  for (; !entries_.empty() && entries_.front().first <= synced_index; entries_.pop_front())
-    synced_revision_ = entries_.front().second;
   for (; !responses_.empty(); responses_.pop_front()) {
     HeldResponse& held = responses_.front();
     if (held.log_index <= synced_index) {

@@ -14,18 +14,12 @@ class SyncQueue {
 
   // The entry `log_index` has committed at `now`.
   void add_response(PendingResponse pending, replication::LogIndex log_index, TimePoint now);
-  // The entry `log_index` has committed, and ends with `revision`.
-  void add_entry(replication::LogIndex log_index, rules::Revision revision) {
-    entries_.emplace_back(log_index, revision);
-  }
   // Passes on the responses up to `synced_index`, and fails those that have waited for replication::kSyncTimeout.
   void release_responses(replication::LogIndex synced_index, absl::FunctionRef<void(PendingResponse)> pass_response,
                          absl::FunctionRef<std::string()> describe_failure, TimePoint now);
   // Answers all requests with `response` instead.
   void replace_responses(const Response& response);
 
-  // As of release_responses.
-  rules::Revision get_synced_revision() const { return synced_revision_; }
   std::size_t get_response_count() const { return responses_.size(); }
 
  private:
@@ -37,8 +31,6 @@ class SyncQueue {
 
   Effects& effects_;
   std::deque<HeldResponse> responses_;
-  std::deque<std::pair<replication::LogIndex, rules::Revision>> entries_;
-  rules::Revision synced_revision_ = 0;
 };
 
 }  // namespace pomona::control

@@ -25,7 +25,7 @@ std::optional<GroupTime> OutageMonitor::continue_group_time(const failover::Assi
   return end_time;
 }
 
-void OutageMonitor::begin_epoch(bool has_lost_changes, bool has_lost_claims, FeatureLevel feature_level) {
+void OutageMonitor::begin_epoch(bool has_lost_changes, FeatureLevel feature_level) {
   feature_level_ = feature_level;
   const rules::Revision first_revision = state_.get_table().get_revision();
   const GroupTime entry_time = state_.get_table().get_entry_time();
@@ -35,7 +35,7 @@ void OutageMonitor::begin_epoch(bool has_lost_changes, bool has_lost_claims, Fea
                            state_.get_table().get_claims().has_other_groups() &&
                            state_.get_time() - service_time_ > get_claim_timeout(config_);
   if (has_lost_changes) suspend_legs(/*includes_silent_legs=*/true);
-  if (is_outage_duration_unknown_ || has_lost_claims) suspend_legs(/*includes_silent_legs=*/false);
+  if (is_outage_duration_unknown_) suspend_legs(/*includes_silent_legs=*/false);
   check_outage_duration();
   if (may_be_gone) suspend_legs(/*includes_silent_legs=*/true, /*awaits_groups=*/true);
   // The other groups may have left since the legs began to wait.

@@ -19,9 +19,8 @@ class OutageMonitor {
   // Call it once, before the epoch's first command. No entry then has an earlier time than its predecessor. After a
   // start from disk, returns the group time until which the previous active may have sent media.
   std::optional<GroupTime> continue_group_time(const failover::Assignment& assignment);
-  // Call it once, before finish_round. With `has_lost_changes`, every leg waits, and with `has_lost_claims`
-  // each whose SBC sends.
-  void begin_epoch(bool has_lost_changes, bool has_lost_claims, FeatureLevel feature_level);
+  // Call it once, before finish_round. With `has_lost_changes`, every leg waits.
+  void begin_epoch(bool has_lost_changes, FeatureLevel feature_level);
   void finish_round(bool has_lease);
   // After an outage in which another group may have declared this one gone, its legs wait too, also in later epochs.
   // Once all other groups have answered this active, call resume_waiting_legs in each round while this is true.
