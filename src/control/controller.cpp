@@ -494,6 +494,20 @@ void Controller::send_peer_messages(TimePoint now) {
   }
 }
 
+// Makes `pending` wait for a drain of the endpoints of `rule`, unless that is null.
+static void drain_endpoints(const rules::Rule* rule, PendingResponse& pending, ResponseQueue& responses) {
+  if (rule == nullptr) return;
+  std::vector<Endpoint> endpoints;
+  for (const rules::Leg& leg : rule->legs) {
+    for (const Endpoint remote : {leg.remote, leg.remote_rtcp}) {
+      if (remote.is_specified()) endpoints.push_back(remote);
+    }
+  }
+  for (const Endpoint remote : endpoints) responses.mark_draining(remote);
+  if (!std::exchange(pending.waits_for_drain, true)) pending.drain_endpoints = endpoints;
+  responses.add_drain(std::move(endpoints), {});
+}
+
 void Controller::release_transaction(Transaction& transaction, TimePoint now) {
   uncommitted_response_count_ -= transaction.responses.size();
   active_->committed_revision = transaction.revision;
@@ -503,7 +517,12 @@ void Controller::release_transaction(Transaction& transaction, TimePoint now) {
     engine_outbox_.send_message(std::move(message), now);
   // A response is final only while its tombstones stop the copies of the request that are still on their way.
   const bool is_outdated = now - transaction.append_time > Duration(config_.tombstone_lifetime) / 2;
+  // After a recovery, any endpoint may be one that was draining, and whose packets a stall still holds.
+  const bool may_lack_drains =
+      assignment_.cause == failover::EpochCause::recovery && now < election_time_ + dataplane::kPathCheckTimeout;
   for (PendingResponse& pending : transaction.responses) {
+    if (may_lack_drains && pending.waits_for_acceptance)
+      drain_endpoints(get_table().find_rule(*pending.call_key), pending, responses_);
     active_->acceptances.request_barrier(pending);
     if (is_outdated) {
       effects_.send_response(pending.request, make_redirect());

@@ -152,6 +152,20 @@ TEST_F(EndpointReuseTest, NewActiveWaitsForThePathOfItsPredecessorsTeardown) {
   EXPECT_EQ(wait_for_response(request).outcome, Outcome::not_found);
 }
 
+TEST_F(EndpointReuseTest, SetupAfterARestartOfAllRelaysWaitsForThePathOfAnEndpointThatWasDraining) {
+  create_call(describe_call("old", 1000), 0);
+  for (const auto& relay : relays) relay->stalled_address = kSbcAddress;
+  submit_request(DeleteCall{"old"});
+  advance_time(300ms);
+  restart_relays();
+  get_active().stalled_address = kSbcAddress;
+  const RequestId request = submit_request(CreateCall{describe_call("new", 1000)});
+  advance_time(1s);
+  EXPECT_FALSE(is_answered(request));
+  get_active().events = std::exchange(get_active().stalled_checks, {});
+  EXPECT_EQ(wait_for_response(request).outcome, Outcome::ok);
+}
+
 TEST_F(EndpointReuseTest, TeardownOfASlowSbcDoesNotDelayReaping) {
   create_call(describe_call("silent", 1002), 0);
   advance_time(Config{}.idle_timeout);
