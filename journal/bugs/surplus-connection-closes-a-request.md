@@ -8,6 +8,8 @@
 
 **Fix.** Only a connection without a token is replaced, and only after the requests that have arrived are read.
 
-**Cost.** A client with a token can hold a descriptor for each of its requests in progress, until the response or its timeout.
+**Wrong guess.** With room for only eight connections without a token, 117 of the 1,000 were still closed before their request had arrived. They now have a share of their own.
+
+**Cost.** Up to twice `max_connections` idle connections can be open. A client with a token can hold a descriptor for each of its requests in progress, until the response or its timeout.
 
 **Test.** `SurplusConnectionTest.EachRequestInProgressGetsItsResponse`.

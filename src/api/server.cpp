@@ -69,8 +69,8 @@ class ServerThread {
   asio::io_context& get_context() { return loop_.get_context(); }
 
   // Each thread has an equal share of the connection limit. The limit counts persistent connections, which have
-  // shown a token. A few others always fit, so a health check is answered. The oldest without a token makes room
-  // for a new one. One with a token closes after its response.
+  // shown a token. As many without a token fit too, and the oldest of those makes room for a new one, so a health check
+  // is answered. A further one with a token closes after its response.
   void add_connection(Socket socket) {
     remove_closed_connections();
     const std::size_t limit = std::max(1U, settings_.config.max_connection_count / thread_count_);
@@ -111,8 +111,7 @@ class ServerThread {
   void evict_connection(std::size_t limit) {
     remove_closed_connections();
     const auto is_anonymous = [](const auto& connection) { return !connection->is_authenticated(); };
-    if (connections_.size() > limit + kMaxSurplusConnectionCount &&
-        std::cmp_greater(std::ranges::count_if(connections_, is_anonymous), kMaxSurplusConnectionCount))
+    if (std::cmp_greater(std::ranges::count_if(connections_, is_anonymous), limit + kMaxSurplusConnectionCount))
       (*std::ranges::find_if(connections_, is_anonymous))->close();
   }
 
