@@ -37,8 +37,8 @@ void Controller::handle_request(RequestId id, Request request, TimePoint now) {
 }
 
 void Controller::handle_requests(std::span<std::pair<RequestId, Request>> requests, TimePoint now) {
-  process_requests_with_prefetch(state_.get_table(), responses_, requests,
-                                 [&](RequestId id, Request& request) { handle_request(id, std::move(request), now); });
+  prefetch_requests(state_.get_table(), responses_, requests);
+  for (auto& [id, request] : requests) handle_request(id, std::move(request), now);
 }
 
 bool Controller::try_request(const WaitingRequest& request, TimePoint now) {

@@ -162,38 +162,38 @@ void RuleTable::apply_command(const proto::Command& command, GroupTime now, Tabl
 
 void RuleTable::apply_batch(const proto::CommandBatch& batch, TableObserver& observer,
                             std::span<const CallDescription> parsed_calls, std::span<Rule> decoded_rules) {
+  constexpr int kGroupSize = 48;
   if (batch.group_time_us() != 0) entry_time_ = GroupTime(batch.group_time_us());
   const TableConfig own_config = config_;
+  auto decoded_rule = decoded_rules.begin();
   if (batch.port_quarantine_s() != 0) config_.port_quarantine = batch.port_quarantine_s() * 1s;
   if (batch.tombstone_lifetime_s() != 0) config_.tombstone_lifetime = batch.tombstone_lifetime_s() * 1s;
-  std::vector<CallDescription> own_calls;
-  for (int index = 0; parsed_calls.empty() && index < batch.commands_size(); ++index) {
-    const proto::Command& command = batch.commands(index);
-    if (command.has_put_rule()) own_calls.push_back(parse_call_description(command.put_rule().call()));
-  }
-  std::span<const CallDescription> calls = parsed_calls.empty() ? own_calls : parsed_calls;
-  // A CPU drops the prefetches beyond about 24 in flight, so each command starts only a few.
-  constexpr int kStageDistance = 2;
-  for (int index = -3 * kStageDistance; index < batch.commands_size(); ++index) {
-    for (int depth = 0; depth < 3; ++depth) {
-      const int next_index = index + (3 - depth) * kStageDistance;
-      if (next_index >= 0 && next_index < batch.commands_size()) prefetch_command(batch.commands(next_index), depth);
+  for (auto start = batch.commands().begin(); start != batch.commands().end();) {
+    const std::ranges::subrange commands(start, std::ranges::next(start, kGroupSize, batch.commands().end()));
+    start = commands.end();
+    boost::container::static_vector<CallDescription, kGroupSize> buffer;
+    for (const proto::Command& command : commands) prefetch_command(command, 0);
+    std::span<const CallDescription> calls;
+    if (parsed_calls.empty()) {
+      for (const proto::Command& command : commands) {
+        if (command.has_put_rule()) buffer.push_back(parse_call_description(command.put_rule().call()));
+      }
+      calls = {buffer.data(), buffer.size()};
+    } else {
+      calls = parsed_calls.first(std::ranges::count_if(commands, &proto::Command::has_put_rule));
+      parsed_calls = parsed_calls.subspan(calls.size());
     }
-    if (index < 0) continue;
-    const proto::Command& command = batch.commands(index);
-    if (!command.has_put_rule()) {
-      apply_command(command, GroupTime(batch.group_time_us()), observer);
-      continue;
+    for (const proto::Command& command : commands) prefetch_command(command, 1);
+    for (const CallDescription& call : calls) prefetch_insertion(call);
+    for (const proto::Command& command : commands) prefetch_command(command, 2);
+    for (auto call = calls.begin(); const proto::Command& command : commands) {
+      if (command.has_put_rule()) {
+        put_rule(command.put_rule(), *call++, GroupTime(batch.group_time_us()), observer,
+                 decoded_rules.empty() ? nullptr : &*decoded_rule++);
+      } else {
+        apply_command(command, GroupTime(batch.group_time_us()), observer);
+      }
     }
-    if (calls.size() > 2) prefetch_bytes(&calls[2], sizeof(CallDescription));
-    if (calls.size() > 1) prefetch_insertion(calls[1]);
-    if (decoded_rules.size() > 2) prefetch_bytes(&decoded_rules[2], sizeof(Rule));
-    if (decoded_rules.size() > 1 && !decoded_rules[1].legs.empty())
-      prefetch_bytes(decoded_rules[1].legs.data(), decoded_rules[1].legs.size() * sizeof(Leg));
-    put_rule(command.put_rule(), calls.front(), GroupTime(batch.group_time_us()), observer,
-             decoded_rules.empty() ? nullptr : decoded_rules.data());
-    calls = calls.subspan(1);
-    if (!decoded_rules.empty()) decoded_rules = decoded_rules.subspan(1);
   }
   config_ = own_config;
 }

@@ -1,6 +1,6 @@
 #include "control/table/prefetch.hpp"
 
-#include <array>
+#include <absl/container/inlined_vector.h>
 
 namespace pomona::control {
 namespace {
@@ -31,40 +31,35 @@ RequestKeys get_keys(const Request& request) {
   return read != nullptr ? RequestKeys{read->id} : RequestKeys{};
 }
 
-void prefetch_indexes(const rules::RuleTable& table, const ResponseQueue& responses, const RequestKeys& keys) {
-  if (keys.tombstone_key) table.prefetch_tombstone(*keys.tombstone_key);
-  if (keys.new_call == nullptr) return table.prefetch_id(keys.id);
-  table.prefetch_insertion(*keys.new_call);
-  for (const rules::LegDescription& leg : keys.new_call->legs) responses.prefetch_endpoint(leg.remote);
-}
-
-void prefetch_erasure(const rules::RuleTable& table, const ResponseQueue& responses, std::string_view id) {
-  const rules::Rule* rule = table.find_rule(id);
-  if (rule == nullptr) return;
-  table.prefetch_erasure(*rule);
-  for (const rules::Leg& leg : rule->legs) responses.prefetch_endpoint(leg.remote);
-}
-
 }  // namespace
 
-// Each stage reads what the previous one has loaded. A CPU drops the prefetches beyond about 24 in flight, so a loop
-// over the whole batch would load little.
-void process_requests_with_prefetch(const rules::RuleTable& table, const ResponseQueue& responses,
-                                    std::span<std::pair<RequestId, Request>> requests,
-                                    absl::FunctionRef<void(RequestId, Request&)> handle_request) {
-  constexpr std::ptrdiff_t kStageCount = 3;
-  std::array<RequestKeys, kStageCount + 1> keys;
-  const auto find_keys = [&](std::ptrdiff_t index) {
-    return index >= 0 && index < std::ssize(requests) ? &keys[index % keys.size()] : nullptr;
-  };
-  for (std::ptrdiff_t index = -kStageCount; index < std::ssize(requests); ++index) {
-    if (RequestKeys* next = find_keys(index + 3))
-      prefetch_indexes(table, responses, *next = get_keys(requests[index + 3].second));
-    if (const RequestKeys* next = find_keys(index + 2); next != nullptr && next->new_call == nullptr)
-      table.prefetch_rule(next->id);
-    if (const RequestKeys* next = find_keys(index + 1); next != nullptr && next->erases_rule)
-      prefetch_erasure(table, responses, next->id);
-    if (index >= 0) handle_request(requests[index].first, requests[index].second);
+// Each loop reads what an earlier one has loaded. They are short, because only adjacent prefetches walk the page table
+// in parallel.
+void prefetch_requests(const rules::RuleTable& table, const ResponseQueue& responses,
+                       std::span<const std::pair<RequestId, Request>> requests) {
+  absl::InlinedVector<RequestKeys, 64> batch;
+  for (const auto& [id, request] : requests) batch.push_back(get_keys(request));
+  for (const RequestKeys& keys : batch) {
+    if (keys.tombstone_key) table.prefetch_tombstone(*keys.tombstone_key);
+  }
+  for (const RequestKeys& keys : batch) {
+    keys.new_call != nullptr ? table.prefetch_insertion(*keys.new_call) : table.prefetch_id(keys.id);
+  }
+  for (std::uint32_t leg_count = 0; const RequestKeys& keys : batch) {
+    if (keys.new_call == nullptr) continue;
+    for (const rules::LegDescription& leg : keys.new_call->legs) {
+      responses.prefetch_endpoint(leg.remote);
+      if (const auto slot = table.get_slots().find_free_slot(leg_count++, GroupTime::max())) table.prefetch_slot(*slot);
+    }
+  }
+  for (const RequestKeys& keys : batch) {
+    if (keys.new_call == nullptr) table.prefetch_rule(keys.id);
+  }
+  for (const RequestKeys& keys : batch) {
+    const rules::Rule* rule = keys.erases_rule ? table.find_rule(keys.id) : nullptr;
+    if (rule == nullptr) continue;
+    table.prefetch_erasure(*rule);
+    for (const rules::Leg& leg : rule->legs) responses.prefetch_endpoint(leg.remote);
   }
 }
 

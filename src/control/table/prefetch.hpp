@@ -1,8 +1,5 @@
-// Lookups in the rule table miss the cache. These functions start them ahead, so that the misses overlap with other
-// work.
+// Lookups in the rule table miss the cache. These functions start those of a whole batch, so that the misses overlap.
 #pragma once
-
-#include <absl/functional/function_ref.h>
 
 #include <span>
 
@@ -11,10 +8,8 @@
 
 namespace pomona::control {
 
-// Calls `handle_request` with each of `requests`, in order. The table may change, but must not be replaced.
-void process_requests_with_prefetch(const rules::RuleTable& table, const ResponseQueue& responses,
-                                    std::span<std::pair<RequestId, Request>> requests,
-                                    absl::FunctionRef<void(RequestId, Request&)> handle_request);
+void prefetch_requests(const rules::RuleTable& table, const ResponseQueue& responses,
+                       std::span<const std::pair<RequestId, Request>> requests);
 void prefetch_events(const rules::RuleTable& table, std::span<const dataplane::Event> events);
 
 }  // namespace pomona::control
