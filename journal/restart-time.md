@@ -57,3 +57,6 @@ and before the workers became cheaper; they were saturated for the next seconds.
 Reaching 500 ms needs a table whose indexes several threads can fill, or workers that read their legs from the decoder.
 
 A snapshot is below 50 MiB, but the journal is not while calls change: at 2,000 setups/s it had 82 to 94 MiB.
+
+Prefetching a few commands ahead, instead of in groups of 48, showed no gain while compilers ran: 600 to 800 ms against 490 to 680. The commit "Prefetch a few commands and requests ahead instead of whole batches" has it,
+and the next one removes it. Its part for requests was never timed, and is the next thing to try at 50,000 setups/s.
