@@ -1,10 +1,8 @@
 """Calls between the SBCs of two groups, through one Kamailio."""
 
 import itertools
-import re
 import time
 from collections.abc import Callable
-from contextlib import suppress
 
 import pytest
 
@@ -121,28 +119,19 @@ def test_calls_go_to_the_next_group_while_one_is_down(fleet: Cluster) -> None:
                    "group 1 gets calls again")
 
 
-def test_one_worker_at_a_time_waits_for_a_group_that_stays_down(fleet: Cluster) -> None:
+def test_no_worker_waits_again_for_a_group_that_stays_down(fleet: Cluster) -> None:
     with run_kamailio(fleet, config_path=write_fleet_config(fleet, "0,1")):
         caller, callee = connect_call_on_group(fleet, 1, *HOME_0_ADDRESSES)
         for index in range(3):
             fleet.apply_fault("kill", f"relay:{index}", "--group", "1")
         end_dialog(caller, callee)
-        # The proxy forwards each BYE once its command has failed. So a BYE that a later one overtakes holds a worker.
-        pending_numbers: set[int] = set()
-        overtaken_numbers: set[int] = set()
-        callee.socket.settimeout(0.05)
-        deadline = time.monotonic() + 30
-        while len(overtaken_numbers - pending_numbers) < 2:
-            assert time.monotonic() < deadline, "the group has not got two further commands"
+        # The proxy forwards each BYE once its command has failed. This outlasts the script's POMONA_SILENCE_S.
+        deadline = time.monotonic() + 8
+        while (start_time := time.monotonic()) < deadline:
             caller.send_request("BYE")
-            pending_numbers.add(caller.sequence_number)
-            with suppress(TimeoutError):
-                while True:
-                    number = int(re.findall(r"CSeq: (\d+)", callee.socket.recv(65535).decode())[0])
-                    pending_numbers.discard(number)
-                    waiting_numbers = {other for other in pending_numbers if other < number - 10}
-                    assert len(waiting_numbers) <= 1
-                    overtaken_numbers |= waiting_numbers
+            callee.receive_message(f"BYE .*CSeq: {caller.sequence_number} ")
+            assert time.monotonic() - start_time < 1.5
+            time.sleep(0.05)
 
 
 def test_media_command_of_the_operators_script_goes_to_the_calls_group(fleet: Cluster) -> None:

@@ -1,4 +1,4 @@
-"""Open bugs of the Kamailio script and of its documented hold music. docs/known-issues.md lists each."""
+"""Open and fixed bugs of the Kamailio script and of its hold music. docs/known-issues.md lists the open ones."""
 
 import re
 import socket
@@ -15,7 +15,8 @@ from known_issues import check_promise, known_issue
 from lab import Cluster, open_socket, wait_until
 from ng_client import NgCall
 from phone import Phone
-from sip_calls import accept_invite, connect_call, connect_late_offer_call, end_dialog, send_reinvite
+from sip_calls import (accept_invite, check_audio, connect_call, connect_late_offer_call, end_call, end_dialog,
+                       send_reinvite)
 from test_media_commands import get_call, get_prompt_path
 from test_real_client import write_sweep
 from test_sip_fleet import HOME_0_ADDRESSES, connect_call_on_group
@@ -92,6 +93,16 @@ def resume_with_update(cluster: Cluster, holder: Phone, peer: Phone) -> None:
     holder.receive_response(200, "UPDATE")
 
 
+def repeat_response_after_resume(cluster: Cluster, holder: Phone, peer: Phone) -> None:
+    hold_request = send_reinvite(holder, peer, "a=sendonly")
+    accept_invite(holder, peer, "a=recvonly")
+    send_reinvite(holder, peer)
+    accept_invite(holder, peer)
+    peer.request = hold_request
+    peer.send_response(200, peer.make_sdp("a=recvonly"))
+    holder.receive_message("SIP/2.0 200 ")
+
+
 def reject_hold(cluster: Cluster, holder: Phone, peer: Phone) -> None:
     send_reinvite(holder, peer, "a=sendonly")
     peer.send_response(491)
@@ -132,7 +143,6 @@ def refuse_reinvite_of_second_accepted_fork(cluster: Cluster, caller: Phone, cal
 
 
 # It comes first, so that the shared lab does not run beside its own.
-@known_issue("the worker that reads the connection probes the dead group with a call's command")
 def test_group_that_is_down_does_not_delay_a_tcp_trunk(start_cluster: Callable[..., Cluster]) -> None:
     fleet = start_cluster(FLEET_SCENARIO, has_client=True)
     add_sbc_addresses(fleet)
@@ -148,7 +158,7 @@ def test_group_that_is_down_does_not_delay_a_tcp_trunk(start_cluster: Callable[.
         for index in range(3):
             fleet.apply_fault("kill", f"relay:{index}", "--group", "1")
         end_dialog(*first_call)
-        # The script now knows that group 1 is down, and sends it no command for 2 s.
+        # The script now knows that group 1 is down, and has probed it.
         time.sleep(2)
         start_time = time.monotonic()
         for caller, _ in (second_call, healthy_call):
@@ -166,8 +176,8 @@ class TestOneGroup:
         with run_kamailio(shared_cluster):
             yield shared_cluster
 
-    @known_issue("the documented lines act only on an INVITE with SDP, before its response, and on any m= line")
-    @pytest.mark.parametrize("run_flow", [resume_with_late_offer, resume_with_update, reject_hold, add_one_way_video])
+    @pytest.mark.parametrize("run_flow", [resume_with_late_offer, resume_with_update, reject_hold, add_one_way_video,
+                                          repeat_response_after_resume])
     def test_call_that_is_not_on_hold_has_no_hold_music(self, shared_cluster: Cluster,
                                                         run_flow: Callable[..., None]) -> None:
         with run_kamailio_with_hold_music(shared_cluster):
@@ -176,8 +186,36 @@ class TestOneGroup:
             run_flow(shared_cluster, holder, peer)
             check_promise(not has_playback(shared_cluster, holder), "the peer still hears the music")
 
-    @known_issue("the dialog module does not know the fork's dialog")
-    @pytest.mark.parametrize("run_flow", [refuse_second_upstream_fork, refuse_reinvite_of_second_accepted_fork])
+    @pytest.mark.parametrize("is_session_attribute", [False, True])
+    def test_hold_in_an_ack_plays_music_to_the_other_party(self, shared_cluster: Cluster,
+                                                           is_session_attribute: bool) -> None:
+        with run_kamailio_with_hold_music(shared_cluster):
+            holder, peer = connect_call(Phone(shared_cluster), Phone(shared_cluster))
+            peer.receive_request("ACK")
+            holder.send_request("INVITE")
+            peer.receive_request("INVITE")
+            peer.send_response(200, peer.make_sdp())
+            holder.receive_response(200)
+            sdp = holder.make_sdp()
+            holder.send_request("ACK", sdp.replace("m=", "a=sendonly\r\nm=") if is_session_attribute
+                                else sdp + "a=sendonly\r\n")
+            peer.receive_request("ACK")
+            assert ["playback" in leg for leg in get_call(shared_cluster, holder.call_id)["legs"]] == [False, True]
+
+    @known_issue("the second pass offers a virtual endpoint")
+    def test_call_that_spirals_is_anchored_once(self, shared_cluster: Cluster) -> None:
+        config_path = write_fleet_config(shared_cluster, None)
+        config_path.write_text(config_path.read_text().replace("route[SERVICES] {", f"""route[SERVICES] {{
+            if ($rU == "spiral") {{ $rU = "phone"; $du = "sip:" + $Ri + ":{PROXY_PORT}"; }}"""))
+        with run_kamailio(shared_cluster, config_path=config_path):
+            caller, callee = Phone(shared_cluster), Phone(shared_cluster)
+            caller.start_call(callee.make_uri("spiral"))
+            check_promise(is_received(callee, "INVITE "), "the callee gets no INVITE")
+
+    @pytest.mark.parametrize("run_flow", [
+        refuse_second_upstream_fork,
+        pytest.param(refuse_reinvite_of_second_accepted_fork,
+                     marks=known_issue("the dialog module does not know the fork's dialog"))])
     def test_forked_call_whose_media_is_refused_gets_a_bye(self, cluster: Cluster,
                                                            run_flow: Callable[..., None]) -> None:
         caller, callee = Phone(cluster), Phone(cluster)
@@ -186,7 +224,6 @@ class TestOneGroup:
         callee.receive_request("ACK")
         check_promise(is_received(caller, "BYE "), "the caller gets no BYE")
 
-    @known_issue("the script labels the caller only in a request without a To tag")
     def test_caller_of_an_invite_without_sdp_has_a_label(self, cluster: Cluster) -> None:
         client = NgCall(cluster)
         client.call_id = connect_late_offer_call(Phone(cluster), Phone(cluster))[0].call_id
@@ -194,15 +231,16 @@ class TestOneGroup:
         assert "callee" in labels
         check_promise("caller" in labels, f"the labels are {labels}")
 
-    @known_issue("the rtpengine module needs Content-Length and a branch")
     @pytest.mark.parametrize("edit_text", [remove_content_length, remove_branch])
     def test_invite_in_an_unusual_form_is_forwarded(self, cluster: Cluster, edit_text: Callable[[str], str]) -> None:
         caller, callee = Phone(cluster), Phone(cluster)
         caller.socket = EditingSocket(caller.socket, edit_text)
         caller.start_call(callee.make_uri())
-        check_promise(is_received(callee, "INVITE "), "the callee gets no INVITE")
+        callee.receive_request("INVITE")
+        accept_invite(caller, callee)
+        check_audio(caller, callee)
+        end_call(cluster, caller, callee)
 
-    @known_issue("the rtpengine module needs Content-Length, and the script's signature covers the From tag's case")
     @pytest.mark.parametrize("edit_text", [remove_content_length, capitalize_from_tag])
     def test_response_in_an_unusual_form_is_forwarded(self, cluster: Cluster, edit_text: Callable[[str], str]) -> None:
         caller, callee = Phone(cluster), Phone(cluster)
@@ -211,4 +249,5 @@ class TestOneGroup:
         caller.start_call(callee.make_uri())
         callee.receive_request("INVITE")
         callee.send_response(200, callee.make_sdp())
-        check_promise(is_received(caller, "SIP/2.0 200 "), "the caller gets no 200")
+        caller.receive_response(200)
+        check_audio(caller, callee)
