@@ -58,7 +58,7 @@ Admission multiplies the program's time by 1.5 instead of 1.25. The untimed part
 | A direct packet came back on another feeder thread, through a ring with a lock and a wake-up | Both legs of a call have [one steering bucket](direct-calls.md) | With the previous row, the full load ran for the first time, at 99% of the machine |
 | One frame from a worker sent the rest of a batch through that ring, to keep the order | Each returned frame records how many ring frames precede it | Not timed separately |
 | Frames for the successor also changed threads: 4 cores in that lock during a switchover | They are steered by their destination port | 2 cores, which are the successor's own rings |
-| A switchover still never ended. 48 real-time feeder threads took 25 cores | One thread serves a queue of all three relays, and polls | **The scenario passed.** 16,000 context switches per second instead of 73,000 |
+| A switchover still never ended. 48 real-time feeder threads took 25 cores | One thread serves a queue of all three relays, and polls | **A shortened scenario passed,** although [the whole one does not](speed-comparison.md#the-full-load-on-xdp). 16,000 context switches per second instead of 73,000 |
 | At half the load, with 16 idle cores, two switchovers took 0.5 and 1 s | A saturated feeder sleeps for 50 µs per cycle | 25 ms |
 
 The last row misled me twice. I blamed the disk, and flushed it before the next run, which changed nothing. The likely cause: the voters' syncs need a kernel worker that is bound to one CPU, and a real-time thread that never sleeps keeps it
